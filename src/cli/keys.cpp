@@ -13,9 +13,11 @@
 
 #include "cli/command.h"
 #include "host/signals_blocked.h"
+#include "io/net/address.h"
 #include "io/replace_file.h"
 #include "keys/issued_names.h"
 #include "keys/key_files.h"
+#include "keys/region.h"
 #include "ops/keys_reports.h"
 
 namespace leash::cli {
@@ -30,6 +32,12 @@ struct Arguments {
   std::optional<double> weight;
   fs::path out;
   std::vector<std::string> relays;
+  std::vector<std::string> sites;
+  bool all_sites = false;
+  std::optional<std::string> site_name;
+  std::optional<double> planned_slots;
+  std::optional<int> reserved_slots;
+  std::optional<int> max_slots;
   bool keep_newest = false;
   bool force = false;
 };
@@ -43,20 +51,19 @@ std::uint32_t date_s() {
   return std::clamp<std::int64_t>(now, 0, io::kMaxGeneration - 1'000'000);
 }
 
-Result<io::Keyring> read_and_note(const Arguments& arguments) {
+Result<io::Keyring> read_and_note(const fs::path& master) {
   return io::read_keyring(
-      arguments.keyring, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
+      master, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
 }
 
-Result<io::IssuedNames> issued_names(const Arguments& arguments, const io::Keyring& keyring) {
-  return io::IssuedNames::beside(arguments.keyring).read().map([&](const io::IssuedNames& noted) {
-    return noted.raised_to(io::IssuedNames::in(keyring));
-  });
+Result<io::IssuedNames> issued_names(const fs::path& master, const io::Keyring& keyring) {
+  return io::IssuedNames::beside(master).read().map(
+      [&](const io::IssuedNames& noted) { return noted.raised_to(io::IssuedNames::in(keyring)); });
 }
 
 // The list starts afresh, with the next note_names().
-Result<> forget_names(const Arguments& arguments) {
-  const fs::path file = io::IssuedNames::beside(arguments.keyring).file();
+Result<> forget_names(const fs::path& master) {
+  const fs::path file = io::IssuedNames::beside(master).file();
   std::error_code error;
   fs::remove(file, error);
   if (error) return fail("{}: cannot delete it: {}", file.string(), error.message());
@@ -64,41 +71,41 @@ Result<> forget_names(const Arguments& arguments) {
 }
 
 // A restored keyring may list a node, but not its newest key.
-io::Keyring with_newest_keys(const Arguments& arguments, io::Keyring keyring) {
-  if (const Result<io::IssuedNames> issued = issued_names(arguments, keyring)) {
+io::Keyring with_newest_keys(const fs::path& master, io::Keyring keyring) {
+  if (const Result<io::IssuedNames> issued = issued_names(master, keyring)) {
     for (auto& [name, node] : keyring.nodes) node.issued = issued->generations.at(name);
   }
   return keyring;
 }
 
 // A failure only warns, so that nothing stands in the way of a revocation.
-void note_names(const Arguments& arguments, const io::Keyring& keyring) {
-  const Result<> noted =
-      io::IssuedNames::beside(arguments.keyring).raise(io::IssuedNames::in(keyring));
+void note_names(const fs::path& master, const io::Keyring& keyring) {
+  const Result<> noted = io::IssuedNames::beside(master).raise(io::IssuedNames::in(keyring));
   if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
 }
 
-Result<> store(const Arguments& arguments, const io::Keyring& keyring) {
+Result<> store(const fs::path& master, const io::Keyring& keyring) {
   const host::SignalsBlocked blocked;  // Or Ctrl-C would leave a draft that holds the secrets.
-  return io::write_keyring(arguments.keyring, keyring);
+  return io::write_keyring(master, keyring);
 }
 
 // Two commands at once would lose one's change, which may be a revocation. The keyring is replaced
 // on each write, so the lock is on its folder. It lasts until the process exits.
 Result<> lock(const fs::path& keyring) {
-  const fs::path folder = fs::weakly_canonical(fs::absolute(keyring)).parent_path();
+  const fs::path real = fs::weakly_canonical(fs::absolute(keyring));
+  const fs::path folder = fs::is_directory(real) ? real : real.parent_path();
   const int fd = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (fd < 0 || flock(fd, LOCK_EX) != 0) {
     return fail("{}: {}", folder.string(), std::strerror(errno));
   }
-  io::remove_drafts({keyring});
+  if (folder != real) io::remove_drafts({keyring});
   return {};
 }
 
-Result<Exit> save(const Arguments& arguments, const io::Keyring& keyring, std::string_view done) {
-  TRY(store(arguments, keyring));
-  TRY(read_and_note(arguments));
-  note_names(arguments, keyring);
+Result<Exit> save(const fs::path& master, const io::Keyring& keyring, std::string_view done) {
+  TRY(store(master, keyring));
+  TRY(read_and_note(master));
+  note_names(master, keyring);
   fmt::print("{}\n", done);
   return Exit::kWell;
 }
@@ -111,9 +118,9 @@ Result<Exit> init(const Arguments& arguments) {
         "`leash keys rotate`",
         arguments.keyring.string());
   }
-  TRY(forget_names(arguments));
+  TRY(forget_names(arguments.keyring));
   return save(
-      arguments, io::new_keyring(),
+      arguments.keyring, io::new_keyring(),
       fmt::format("Wrote {}. Give it to relays and the archive only.", arguments.keyring.string()));
 }
 
@@ -134,29 +141,89 @@ Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
   return file;
 }
 
-Result<io::NodeKey> next_key(const Arguments& arguments, io::Keyring& keyring,
-                             const std::string& name) {
-  const auto known = keyring.nodes.find(name);
-  if (known == keyring.nodes.end() && !arguments.role) {
-    return fail("{} is new; add --role robot, server or operator", name);
+// One keyring, or those of a region's folder.
+using Keyrings = std::vector<io::KeyringFile>;
+
+// Its entry in the keyring that knows its newest key. Null if it has none.
+const io::Keyring::Node* newest_entry(const Keyrings& keyrings, const std::string& name) {
+  const io::Keyring::Node* newest = nullptr;
+  for (const auto& [file, keyring] : keyrings) {
+    const auto known = keyring.nodes.find(name);
+    if (known == keyring.nodes.end()) continue;
+    if (newest == nullptr || known->second.issued > newest->issued) newest = &known->second;
   }
-  const io::Keyring::Node last = known != keyring.nodes.end() ? known->second : io::Keyring::Node{};
-  return io::issue_key(keyring, name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
-                       arguments.weight.value_or(last.weight), date_s());
+  return newest;
+}
+
+Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region,
+                                    const wire::Identity& node, const io::Keyring::Node& last) {
+  if (node.role == wire::Role::kRobot) {
+    return fail("a robot belongs to one site; name that site's keyring, such as {}",
+                region.front().file.string());
+  }
+  const bool as_before =
+      arguments.sites.empty() && !arguments.all_sites && last.sharing == io::Sharing::kSomeSites;
+  const bool all = arguments.sites.empty() && !as_before;
+  if (all && !arguments.all_sites && last.issued > 0 && last.sharing == io::Sharing::kThisSite) {
+    return fail(
+        "{} is one site's own; name that site's keyring, or share it with --all-sites or --site",
+        node.name);
+  }
+  std::set<std::string> named(arguments.sites.begin(), arguments.sites.end());
+  std::vector<io::Keyring*> chosen;
+  for (auto& [file, keyring] : region) {
+    const auto known = keyring.nodes.find(node.name);
+    const bool had_it = known != keyring.nodes.end() && known->second.issued == last.issued &&
+                        known->second.sharing == last.sharing;
+    if (named.erase(keyring.site.name) > 0 || all || (as_before && had_it)) {
+      chosen.push_back(&keyring);
+    }
+  }
+  if (!named.empty()) {
+    return fail("no keyring in {} is for the site {}; `leash keys list` shows the sites",
+                arguments.keyring.string(), *named.begin());
+  }
+  return io::issue_shared_key(chosen, node, all ? io::Sharing::kAllSites : io::Sharing::kSomeSites,
+                              date_s());
+}
+
+Result<io::NodeKey> next_key(const Arguments& arguments, Keyrings& keyrings,
+                             const std::string& name) {
+  const io::Keyring::Node* known = newest_entry(keyrings, name);
+  if (known == nullptr && !arguments.role) {
+    return fail("{} is new; add --role robot, server, pool or operator", name);
+  }
+  const io::Keyring::Node last = known != nullptr ? *known : io::Keyring::Node{};
+  const wire::Identity node{name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
+                            arguments.weight.value_or(last.weight), last.issued + 1};
+  if (fs::is_directory(arguments.keyring)) return next_shared_key(arguments, keyrings, node, last);
+  if (!arguments.sites.empty() || arguments.all_sites) {
+    return fail("a key for several sites is issued from the folder of their keyrings; name that");
+  }
+  if (last.sharing != io::Sharing::kThisSite && last.revoked < last.issued) {
+    return fail(
+        "sites share {0}, so name the folder of their keyrings. To make it this site's own, first "
+        "revoke {0} in that folder",
+        name);
+  }
+  io::Keyring& keyring = keyrings.front().keyring;
+  io::NodeKey key = TRY(io::issue_key(keyring, name, node.role, node.weight, date_s()));
+  keyring.nodes.at(name).sharing = io::Sharing::kThisSite;
+  return key;
 }
 
 using KeyFile = std::pair<fs::path, io::NodeKey>;
 
 // One result for each that was tried. It stops soon after one has failed.
-std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys) {
+std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys, std::string_view site) {
   constexpr std::size_t kAtOnce = 64;  // A disk syncs many files almost as quickly as one.
   std::vector<Result<>> results;
   for (bool failed = false; results.size() < keys.size() && !failed;) {
     const host::SignalsBlocked blocked;
     std::vector<std::future<Result<>>> writes;
     for (std::size_t i = results.size(); i < keys.size() && writes.size() < kAtOnce; ++i) {
-      writes.push_back(std::async(std::launch::async, [&next = keys[i]] {
-        return io::write_key(next.first, next.second);
+      writes.push_back(std::async(std::launch::async, [&next = keys[i], site] {
+        return io::write_key(next.first, next.second, next.second.passes.empty() ? site : "");
       }));
     }
     for (auto& write : writes) failed |= !results.emplace_back(write.get());
@@ -166,69 +233,154 @@ std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys) {
 
 // `retire` and `revoke --keep-newest` trust that a node's newest key exists, so the keyring learns
 // of it only once it does. But it learns of new names first, so that each key can be revoked.
-Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
-  io::Keyring planned = keyring;
+Result<Exit> issue(const Arguments& arguments, Keyrings keyrings) {
+  const std::set names(arguments.names.begin(), arguments.names.end());
+  Keyrings planned = keyrings;
+  for (auto& [file, keyring] : planned) {
+    const io::IssuedNames issued = TRY(issued_names(file, keyring));
+    // A node that a restored keyring lacks still has a key, which the new one must outrank.
+    for (const auto& [name, generation] : issued.generations) {
+      if (arguments.role && names.contains(name))
+        keyring.nodes.insert({name, {.issued = generation}});
+    }
+  }
   std::vector<KeyFile> keys;
   std::vector<fs::path> files;
-  const io::IssuedNames issued = TRY(issued_names(arguments, keyring));
-  for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
-    // A node that a restored keyring lacks still has a key, which the new one must outrank.
-    if (const auto lost = issued.generations.find(name);
-        arguments.role && lost != issued.generations.end()) {
-      planned.nodes.insert({name, {.issued = lost->second}});
-    }
+  for (const std::string& name : names) {
     const io::NodeKey key = TRY(next_key(arguments, planned, name));
     keys.emplace_back(files.emplace_back(TRY(key_file(arguments, name))), key);
   }
+  // Copies a key's entry into each keyring that it comes from.
+  const auto enter = [&](const io::NodeKey& key, Keyrings& into, bool replaces) {
+    const wire::Identity& node = key.claim.identity;
+    for (std::size_t i = 0; i < planned.size(); ++i) {
+      const auto entry = planned[i].keyring.nodes.find(node.name);
+      if (entry == planned[i].keyring.nodes.end() || entry->second.issued != node.generation)
+        continue;
+      if (replaces) into[i].keyring.nodes.erase(node.name);
+      into[i].keyring.nodes.insert(*entry);
+    }
+  };
   io::remove_drafts(files);
-  io::Keyring with_names = keyring;
-  with_names.nodes.insert(planned.nodes.begin(), planned.nodes.end());
-  note_names(arguments, keyring);
-  TRY(store(arguments, with_names));
+  Keyrings with_names = keyrings;
+  for (const KeyFile& key : keys) enter(key.second, with_names, false);
+  for (const auto& [file, keyring] : keyrings) note_names(file, keyring);
+  for (const auto& [file, keyring] : with_names) TRY(store(file, keyring));
 
-  const std::vector<Result<>> results = write_keys(keys);
+  const std::vector<Result<>> results = write_keys(keys, keyrings.front().keyring.site.name);
   std::string done;
   for (std::size_t i = 0; i < results.size(); ++i) {
     if (!results[i]) continue;
-    const wire::Identity& node = keys[i].second.claim.identity;
-    keyring.nodes[node.name] = planned.nodes.at(node.name);
-    done += fmt::format("Wrote {}: {} {}, weight {}, generation {}.\n", files[i].string(),
+    const io::NodeKey& key = keys[i].second;
+    enter(key, keyrings, true);
+    const wire::Identity& node = key.claim.identity;
+    done += fmt::format("Wrote {}: {} {}, weight {}, generation {}", files[i].string(),
                         io::to_string(node.role), node.name, node.weight, node.generation);
+    for (const io::Pass& pass : key.passes) {
+      done += (&pass == key.passes.data() ? ", for " : ", ") + pass.site.name;
+    }
+    done += ".\n";
   }
-  TRY(store(arguments, keyring).map_error([](const Error& error) {
-    return Error{error.message + ". The keyring does not list the new keys, so issue them again"};
-  }));
-  note_names(arguments, keyring);
+  for (const auto& [file, keyring] : keyrings) {
+    TRY(store(file, keyring).map_error([](const Error& error) {
+      return Error{error.message + ". The keyring does not list the new keys, so issue them again"};
+    }));
+    note_names(file, keyring);
+  }
   fmt::print("{}", done);
   for (const Result<>& result : results) TRY(result);
   return Exit::kWell;
 }
 
-Result<Exit> revoke(const Arguments& arguments, io::Keyring keyring) {
-  std::string done;
-  for (const std::string& name : arguments.names) {
+// `newest` may be a key for other sites alone. False if that revoked nothing.
+bool revoke_older_keys(io::Keyring::Node& node, std::uint32_t newest) {
+  const bool superseded = node.sharing != io::Sharing::kThisSite && node.issued < newest;
+  const std::uint32_t last = node.issued - (superseded ? 0 : 1);
+  return std::exchange(node.revoked, std::max(node.revoked, last)) < last;
+}
+
+Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
+                               const std::string& name) {
+  const io::Keyring::Node* known = newest_entry(keyrings, name);
+  if (known == nullptr) {
+    return fail(
+        "{} has issued no key to {}; `leash keys list` shows the names. If the keyring is a "
+        "backup from before that node, issue it a key, and then revoke all of its keys",
+        arguments.keyring.string(), name);
+  }
+  bool any = false;
+  std::vector<std::string> owners;
+  std::size_t entries = 0;
+  for (auto& [file, keyring] : keyrings) {
     const auto found = keyring.nodes.find(name);
-    if (found == keyring.nodes.end()) {
-      return fail(
-          "{} has issued no key to {}; `leash keys list` shows the names. If the keyring is a "
-          "backup from before that node, issue it a key, and then revoke all of its keys",
-          arguments.keyring.string(), name);
-    }
-    io::Keyring::Node& node = found->second;
-    if (!arguments.keep_newest) {
-      io::revoke_all_keys(node, date_s());
-      done += fmt::format("Revoked every key of {}.\n", name);
-    } else if (node.revoked < node.issued - 1) {
-      node.revoked = node.issued - 1;
-      done += fmt::format("Revoked {} up to generation {}.\n", name, node.revoked);
+    if (found == keyring.nodes.end()) continue;
+    ++entries;
+    if (found->second.sharing == io::Sharing::kThisSite) owners.push_back(file.string());
+    if (arguments.keep_newest) {
+      any |= revoke_older_keys(found->second, known->issued);
     } else {
-      done += fmt::format(
-          "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "
-          "backup, issue another key, and revoke again.\n",
-          name);
+      io::revoke_all_keys(found->second, date_s());
     }
   }
-  return save(arguments, keyring, done.append(kPassItOn));
+  if (owners.size() > 1) {
+    return fail("several sites have a {} of their own; name one keyring: {}", name,
+                fmt::join(owners, " or "));
+  }
+  const std::string where = entries > 1 ? fmt::format(", at {} sites", entries) : "";
+  if (!arguments.keep_newest) return fmt::format("Revoked every key of {}{}.\n", name, where);
+  if (any)
+    return fmt::format("Revoked {} up to generation {}{}.\n", name, known->issued - 1, where);
+  return fmt::format(
+      "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "
+      "backup, issue another key, and revoke again.\n",
+      name);
+}
+
+Result<Exit> revoke(const Arguments& arguments, Keyrings keyrings) {
+  std::string done;
+  for (const std::string& name : arguments.names)
+    done += TRY(revoke_one(arguments, keyrings, name));
+  if (!fs::is_directory(arguments.keyring)) {
+    return save(arguments.keyring, keyrings.front().keyring, done.append(kPassItOn));
+  }
+  for (const io::KeyringFile& site : keyrings) {
+    const auto is_listed = [&](const std::string& name) {
+      return site.keyring.nodes.contains(name);
+    };
+    if (std::ranges::none_of(arguments.names, is_listed)) continue;
+    TRY(save(site.file, site.keyring, fmt::format("Wrote {}.", site.file.string())));
+  }
+  fmt::print("{}Copy each of those to its site's relays and to the archive, and reload them.\n",
+             done);
+  return Exit::kWell;
+}
+
+std::string describe(const wire::Site& site) {
+  const bool capped = site.max_slots < wire::kMostSiteSlots;
+  return fmt::format("Site {}, at {}. Shared slots: {} planned, {} reserved, {}.", site.name,
+                     fmt::join(site.relays, ", "), site.planned_slots, site.reserved_slots,
+                     capped ? fmt::format("{} at most", site.max_slots) : "no cap");
+}
+
+Result<Exit> set_site(const Arguments& arguments, io::Keyring keyring) {
+  wire::Site& site = keyring.site;
+  if (site.name.empty() && (arguments.relays.empty() || !arguments.planned_slots)) {
+    return fail(
+        "a new site needs --relay HOST:PORT, and --planned-slots: the slots of shared "
+        "servers that it needs at its peak");
+  }
+  if (site.name.empty()) site.name = arguments.keyring.stem();
+  site.name = arguments.site_name.value_or(site.name);
+  for (const std::string& address : arguments.relays) TRY(io::split_address(address));
+  if (!arguments.relays.empty()) site.relays = arguments.relays;
+  site.planned_slots = arguments.planned_slots.value_or(site.planned_slots);
+  site.reserved_slots = arguments.reserved_slots.value_or(site.reserved_slots);
+  site.max_slots = arguments.max_slots.value_or(site.max_slots);
+  TRY(io::check_site(site));
+  return save(arguments.keyring, keyring,
+              describe(site) +
+                  "\nShared servers and operators learn of this from their keys, so "
+                  "issue and install those anew.");
 }
 
 Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
@@ -236,14 +388,14 @@ Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
     return fail("the keyring has {} secrets; first run `leash keys retire`", io::kMaxSecrets);
   }
   keyring.secrets.push_back(io::random_secret());
-  return save(arguments, keyring,
+  return save(arguments.keyring, keyring,
               fmt::format("Added secret {:08x}. {}\nThen issue each node a new key, and run `leash "
                           "keys retire`.",
                           io::secret_id(keyring.secrets.back()), kPassItOn));
 }
 
 Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& keyring) {
-  const io::IssuedNames issued = TRY(issued_names(arguments, keyring));
+  const io::IssuedNames issued = TRY(issued_names(arguments.keyring, keyring));
   for (const auto& [name, generation] : issued.generations) {
     if (keyring.nodes.contains(name) || io::is_retired_secret(name)) continue;
     return fail(
@@ -295,15 +447,16 @@ Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
     heard = TRY(ask_relays(arguments, keyring));
   }
   io::retire_secrets(keyring);
-  TRY(save(arguments, keyring,
+  TRY(save(arguments.keyring, keyring,
            fmt::format("{}Only secret {:08x} is left. {}", heard, newest, kPassItOn)));
   // Nodes that the keyring lacked are locked out now.
-  TRY(forget_names(arguments));
-  note_names(arguments, keyring);
+  TRY(forget_names(arguments.keyring));
+  note_names(arguments.keyring, keyring);
   return Exit::kWell;
 }
 
-Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {
+void list_one(const io::Keyring& keyring) {
+  if (!keyring.site.name.empty()) fmt::print("{}\n", describe(keyring.site));
   constexpr std::string_view kRow = "{:<24} {:<7} {:>7} {:>11}  {}\n";
   fmt::print(kRow, "NAME", "ROLE", "WEIGHT", "GENERATION", "STATE");
   const std::uint32_t newest = io::secret_id(keyring.secrets.back());
@@ -314,10 +467,15 @@ Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {
     if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
       state = node.revoked >= node.issued ? "revoked" : "from a retired secret";
     }
+    if (node.sharing != io::Sharing::kThisSite) state += "; shared between sites";
     fmt::print(kRow, name, io::to_string(node.role), node.weight, node.issued, state);
   }
   std::fflush(stdout);
   fmt::print(stderr, "The keyring's digest is {}.\n", io::digest(keyring));
+}
+
+Result<Exit> list(const Arguments& /*arguments*/, const Keyrings& keyrings) {
+  for (const auto& [file, keyring] : keyrings) list_one(keyring);
   return Exit::kWell;
 }
 
@@ -335,30 +493,65 @@ void add_keys(CLI::App& app) {
     CLI::App& command =
         add_command(keys, name, summary, fmt::format("leash keys {} keyring.toml{}", name, example),
                     std::move(action));
-    command.add_option("KEYRING", arguments->keyring, "The keyring's file")->required();
+    command
+        .add_option(
+            "KEYRING", arguments->keyring,
+            "The keyring's file. For issue, revoke and list, also a folder of sites' keyrings")
+        ->required();
     return &command;
   };
-  const auto on_keyring = [&](auto action) {
+  const auto on_keyrings = [&](auto action) {
     return [arguments, action]() -> Result<Exit> {
       TRY(lock(arguments->keyring));
-      return action(*arguments, with_newest_keys(*arguments, TRY(read_and_note(*arguments))));
+      const auto read = [](const fs::path& file) -> Result<io::Keyring> {
+        return with_newest_keys(file, TRY(read_and_note(file)));
+      };
+      return action(*arguments, TRY(io::read_keyrings(arguments->keyring, read)));
     };
+  };
+  const auto on_keyring = [&](auto action) {
+    return on_keyrings([action](const Arguments& given, const Keyrings& read) -> Result<Exit> {
+      if (!fs::is_directory(given.keyring)) return action(given, read.front().keyring);
+      return fail("this is done for one site at a time; name its keyring, such as {}",
+                  read.front().file.string());
+    });
   };
 
   add("init", "Make the keyring that relays and the archive hold", "",
       [arguments] { return init(*arguments); });
 
   CLI::App* command = add("issue", "Make a key for each of these robots or servers",
-                          " picker-7 --role robot --out picker-7.key", on_keyring(issue));
+                          " picker-7 --role robot --out picker-7.key", on_keyrings(issue));
   command->add_option("NAME", arguments->names, "The nodes' names")->required();
   command->add_option("--role", arguments->role, "Default: that of the node's last key")
-      ->check(CLI::IsMember({"robot", "server", "operator"}));
+      ->check(CLI::IsMember({"robot", "server", "pool", "operator"}));
   command->add_option("--weight", arguments->weight,
                       "A robot's share of a short pool. Default: that of its last key, or 1");
   command->add_option("--out", arguments->out, "The key's file, or a folder for NAME.key");
+  CLI::Option* some =
+      command->add_option("--site", arguments->sites,
+                          "From a folder: only for these sites. Default: as before, or all");
+  some->allow_extra_args(false);
+  command->add_flag("--all-sites", arguments->all_sites, "From a folder: for every site")
+      ->excludes(some);
+
+  command = add("site", "Make this cluster a site of a region, or change what it may borrow",
+                " --name leeds --relay 10.0.0.7:7300 --planned-slots 12", on_keyring(set_site));
+  command->add_option("--name", arguments->site_name, "Default: the file's, without .toml");
+  command->add_option("--relay", arguments->relays,
+                      "HOST:PORT where shared servers reach a relay; give two or three");
+  command->add_option("--planned-slots", arguments->planned_slots,
+                      "Of shared servers, at its peak. Sites divide a short pool by these");
+  const CLI::Range slots(0, wire::kMostSiteSlots);
+  command
+      ->add_option("--reserved-slots", arguments->reserved_slots,
+                   "It gets these whenever it wants them")
+      ->check(slots);
+  command->add_option("--max-slots", arguments->max_slots, "It borrows no more than these")
+      ->check(slots);
 
   command = add("revoke", "Refuse the keys issued so far to these nodes", " picker-7",
-                on_keyring(revoke));
+                on_keyrings(revoke));
   command->add_option("NAME", arguments->names, "The nodes' names")->required();
   command->add_flag("--keep-newest", arguments->keep_newest, "Refuse only their older keys");
 
@@ -369,7 +562,7 @@ void add_keys(CLI::App& app) {
                       "HOST:PORT where a relay serves HTTP; one is enough to find the others");
   command->add_flag("--force", arguments->force,
                     "Ask no relay, and retire even if that locks nodes out");
-  add("list", "Show the nodes and the state of their keys", "", on_keyring(list));
+  add("list", "Show the nodes and the state of their keys", "", on_keyrings(list));
 }
 
 }  // namespace leash::cli

@@ -8,7 +8,6 @@
 #include "host/server/server_config.h"
 #include "host/signals.h"
 #include "keys/key_note.h"
-#include "keys/withdrawal_note.h"
 #include "models/models.h"
 #include "ops/endpoints.h"
 
@@ -52,10 +51,9 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   const auto model = models::connect(config.model, config.options.slots, loop);
-  io::WithdrawalNote withdrawals(config.membership.key_file, host::warn);
   host::ServerHost server(loop, *socket, config.membership.key, config.options, *model);
   server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
-  server.keep_withdrawals_in(withdrawals);
+  server.keep_withdrawals_beside(config.membership.key_file, host::warn);
   std::jthread endpoints;
   if (!config.http.empty())
     endpoints = ops::serve_http(TRY(open_http(config.http)), ops::endpoints_of(server));

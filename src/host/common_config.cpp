@@ -19,7 +19,7 @@ void check_address(config::Table table, std::string_view key, std::string_view a
 
 Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& file) {
   Result<io::NodeKey> key = io::read_key(file);
-  if (key && key->claim.identity.role != role) {
+  if (key && key->claim.node().role != role) {
     return fail("{} is a {}'s key; issue one for a {} with `leash keys`", file.string(),
                 io::to_string(key->claim.identity.role), io::to_string(role));
   }
@@ -28,7 +28,7 @@ Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& fi
 
 Result<> check_notes(const std::filesystem::path& key_file, const wire::Identity& key) {
   TRY(io::check_not_superseded(key_file, key, 0));
-  if (key.role == wire::Role::kServer) TRY(io::WithdrawalNote::check_writable(key_file));
+  if (key.role != wire::Role::kRobot) TRY(io::WithdrawalNote::check_writable(key_file));
   return io::KeyNoter::check_writable(key_file, key);
 }
 
@@ -91,12 +91,10 @@ std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path
 }
 
 Membership read_membership(config::Table root, wire::Role role) {
-  std::vector<std::string> relays = read_relays(root);
   root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));
   std::error_code no_such_key;
   // The program may change its directory before it reloads the key.
-  Membership membership{.key_file = std::filesystem::absolute(root.path("key"), no_such_key),
-                        .relays = std::move(relays)};
+  Membership membership{.key_file = std::filesystem::absolute(root.path("key"), no_such_key)};
   if (root.has("key")) {
     const Result<> usable =
         read_key_of(role, membership.key_file).and_then([&](const io::NodeKey& key) {
@@ -105,18 +103,25 @@ Membership read_membership(config::Table root, wire::Role role) {
         });
     if (!usable) root.refuse("key", usable.error().message);
   }
+  if (membership.key.passes.empty() || root.has("relays")) membership.relays = read_relays(root);
   return membership;
 }
 
 Result<io::NodeKey> reread_key(const Membership& membership, std::uint32_t proven_generation) {
   const wire::Identity& running = membership.key.claim.identity;
-  Result<io::NodeKey> key = read_key_of(running.role, membership.key_file);
+  Result<io::NodeKey> key = read_key_of(membership.key.claim.node().role, membership.key_file);
   if (key && key->claim.identity.name != running.name) {
     return fail("{} is now the key of {}, but this node is {}; restart it to change its name",
                 membership.key_file.string(), key->claim.identity.name, running.name);
   }
-  if (key)
-    TRY(io::check_not_superseded(membership.key_file, key->claim.identity, proven_generation));
+  if (!key) return key;
+  if (key->claim.identity.role != running.role ||
+      key->passes.empty() != membership.key.passes.empty()) {
+    return fail("{} is now another kind of key; restart this node to change to it",
+                membership.key_file.string());
+  }
+  TRY(io::check_not_superseded(membership.key_file, key->claim.identity, proven_generation));
+  key->claim.replica = membership.key.claim.replica;
   return key;
 }
 

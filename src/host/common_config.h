@@ -54,7 +54,7 @@ struct Membership {
   std::vector<std::string> relays;
 };
 
-// Reads `key` and `relays`, and the key's file.
+// Reads `key` and `relays`, and the key's file. A key that names sites needs no `relays`.
 Membership read_membership(config::Table root, wire::Role role);
 
 // Reads the key's file again. A running node cannot change its name or its role, or go back to

@@ -24,7 +24,9 @@ class NodeHost {
   // Any thread may ask.
   [[nodiscard]] std::uint32_t proven_generation() const { return network_.proven_generation(); }
   void on_proven(io::SecureNetwork::OnProven listener) { network_.on_proven(std::move(listener)); }
-  void keep_withdrawals_in(io::WithdrawalNote& note) { network_.keep_withdrawals_in(note); }
+  void keep_withdrawals_beside(std::filesystem::path key_file, io::Warn warn) {
+    network_.keep_withdrawals_beside(std::move(key_file), std::move(warn));
+  }
 
  protected:
   // `make` is given the network, and returns the node.

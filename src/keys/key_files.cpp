@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
+#include <set>
 
 #include "base/try.h"
 #include "io/replace_file.h"
@@ -42,9 +43,8 @@ std::array<std::uint8_t, kBytes> from_hex(config::Table table, std::string_view 
   return bytes;
 }
 
-Claim read_claim(config::Table table) {
-  Claim claim;
-  wire::Identity& identity = claim.identity;
+wire::Identity read_identity(config::Table table) {
+  wire::Identity identity;
   identity.name = table.text("name");
   if (const Result<> named = check_name(identity.name); !named) {
     table.refuse("name", named.error().message);
@@ -53,20 +53,48 @@ Claim read_claim(config::Table table) {
   identity.role = table.choice("role", wire::Role::kRobot,
                                {{"robot", wire::Role::kRobot},
                                 {"server", wire::Role::kServer},
-                                {"operator", wire::Role::kOperator}});
+                                {"operator", wire::Role::kOperator},
+                                {"pool", wire::Role::kPool}});
   identity.weight = table.number("weight", 1, {kMinWeight, kMaxWeight});
   identity.generation = table.integer("generation", 1, {1, kMaxGeneration});
-  claim.secret_id = boost::endian::load_big_u32(
-      from_hex<sizeof claim.secret_id>(table, "secret_id", table.text("secret_id")).data());
-  return claim;
+  return identity;
 }
 
-std::string to_toml(const Claim& claim, std::string_view between) {
-  const wire::Identity& identity = claim.identity;
-  return fmt::format(
-      "name = {1:?}{0}role = {2:?}{0}weight = {3}{0}generation = {4}{0}secret_id = \"{5:08x}\"",
-      between, identity.name, to_string(identity.role), identity.weight, identity.generation,
-      claim.secret_id);
+std::uint32_t read_secret_id(config::Table table) {
+  return boost::endian::load_big_u32(
+      from_hex<sizeof(std::uint32_t)>(table, "secret_id", table.text("secret_id")).data());
+}
+
+Secret read_secret(config::Table table) {
+  return from_hex<sizeof(Secret)>(table, "key", table.text("key"));
+}
+
+wire::Site read_site(config::Table table) {
+  wire::Site site{table.text("name"), table.texts("relays")};
+  const config::Range slots{0, wire::kMostSiteSlots};
+  site.planned_slots = table.number("planned_slots", site.planned_slots, slots);
+  site.reserved_slots = static_cast<int>(table.integer("reserved_slots", 0, slots));
+  site.max_slots = static_cast<int>(table.integer("max_slots", site.max_slots, slots));
+  if (const Result<> sound = check_site(site); !sound) table.refuse("name", sound.error().message);
+  return site;
+}
+
+std::string to_toml(const wire::Site& site) {
+  const bool capped = site.max_slots < wire::kMostSiteSlots;
+  return fmt::format("name = {:?}, relays = [{:?}], planned_slots = {}, reserved_slots = {}{}",
+                     site.name, fmt::join(site.relays, ", "), site.planned_slots,
+                     site.reserved_slots,
+                     capped ? fmt::format(", max_slots = {}", site.max_slots) : "");
+}
+
+std::string to_toml(const wire::Identity& identity, std::string_view between) {
+  return fmt::format("name = {1:?}{0}role = {2:?}{0}weight = {3}{0}generation = {4}", between,
+                     identity.name, to_string(identity.role), identity.weight, identity.generation);
+}
+
+std::string_view to_toml(Sharing sharing) {
+  if (sharing == Sharing::kThisSite) return "";
+  return sharing == Sharing::kAllSites ? R"(, sites = "all")" : R"(, sites = "some")";
 }
 
 std::string to_toml(const Secret& secret) {
@@ -83,7 +111,25 @@ Result<NodeKey> parse_key(config::Document document) {
         "this is a keyring, which only relays and the archive hold; make this node's key with "
         "`leash keys issue`");
   }
-  NodeKey key{read_claim(root), from_hex<sizeof(Secret)>(root, "key", root.text("key"))};
+  NodeKey key{{read_identity(root)}};
+  std::vector<config::Table> tables = root.tables("sites");
+  if (tables.size() > wire::kMaxSites) {
+    root.refuse("sites", fmt::format("a key has at most {}", wire::kMaxSites));
+    tables.clear();
+  }
+  if (!tables.empty() && key.claim.identity.role == wire::Role::kRobot) {
+    root.refuse("sites", "a robot belongs to one site; issue its key from that site's keyring");
+  }
+  std::set<std::string> names;
+  for (config::Table table : tables) {
+    key.passes.push_back({read_site(table), read_secret_id(table), read_secret(table)});
+    if (!names.insert(key.passes.back().site.name).second) {
+      table.refuse("name", "this site is listed twice; issue the key again");
+    }
+  }
+  const config::Table first = tables.empty() ? root : tables.front();
+  key.claim.secret_id = read_secret_id(first);
+  key.key = read_secret(first);
   return document.finish().map([&] { return key; });
 }
 
@@ -99,16 +145,20 @@ Result<Keyring> parse_keyring(config::Document document) {
                 fmt::format("a keyring has 1 to {}; make one with `leash keys init`", kMaxSecrets));
   }
   for (config::Table table : root.tables("nodes")) {
-    const auto [identity, secret_id] = read_claim(table);
+    const wire::Identity identity = read_identity(table);
+    const std::uint32_t secret_id = read_secret_id(table);
     if (!table.has("revoked")) table.refuse("revoked", kCutShort);
     const auto revoked =
         static_cast<std::uint32_t>(table.integer("revoked", 0, {0, kMaxGeneration}));
-    const Keyring::Node node{identity.role, identity.weight, secret_id, identity.generation,
-                             revoked};
+    const Sharing sharing = table.choice(
+        "sites", Sharing::kThisSite, {{"some", Sharing::kSomeSites}, {"all", Sharing::kAllSites}});
+    const Keyring::Node node{identity.role,       identity.weight, secret_id,
+                             identity.generation, revoked,         sharing};
     if (!keyring.nodes.emplace(identity.name, node).second) {
       table.refuse("name", "this node is listed twice; keep the entry with the higher numbers");
     }
   }
+  if (root.has("site")) keyring.site = read_site(root.table("site"));
   return document.finish().map([&] { return std::move(keyring); });
 }
 
@@ -138,22 +188,34 @@ Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyri
   return keyring;
 }
 
-Result<> write_key(const fs::path& path, const NodeKey& key) {
-  return replace_file(
-      path,
-      fmt::format(
-          "# One Leash node's key. It stops working if any value is changed.\n{}\nkey = {}\n",
-          to_toml(key.claim, "\n"), to_toml(key.key)),
-      Readers::kAsBefore);
+Result<> write_key(const fs::path& path, const NodeKey& key, std::string_view site) {
+  std::string text =
+      fmt::format("# One Leash node's key{}{}. Change it only with `leash keys`.\n{}\n",
+                  site.empty() ? "" : ", for the site ", site, to_toml(key.claim.identity, "\n"));
+  if (key.passes.empty()) {
+    text +=
+        fmt::format("secret_id = \"{:08x}\"\nkey = {}\n", key.claim.secret_id, to_toml(key.key));
+  } else {
+    // One array, so that a copy that was cut short is refused, and does not just lack some sites.
+    text += "sites = [\n";
+    for (const Pass& pass : key.passes) {
+      text += fmt::format("  {{{}, secret_id = \"{:08x}\", key = {}}},\n", to_toml(pass.site),
+                          pass.secret_id, to_toml(pass.key));
+    }
+    text += "]\n";
+  }
+  return replace_file(path, text, Readers::kAsBefore);
 }
 
 Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   std::string text =
-      "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n"
-      "nodes = [\n";
+      "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n";
+  if (!keyring.site.name.empty()) text += fmt::format("site = {{{}}}\n", to_toml(keyring.site));
+  text += "nodes = [\n";
   for (const auto& [name, node] : keyring.nodes) {
-    const Claim newest{{name, node.role, node.weight, node.issued}, node.secret_id};
-    text += fmt::format("  {{{}, revoked = {}}},\n", to_toml(newest, ", "), node.revoked);
+    text += fmt::format("  {{{}, secret_id = \"{:08x}\"{}, revoked = {}}},\n",
+                        to_toml({name, node.role, node.weight, node.issued}, ", "), node.secret_id,
+                        to_toml(node.sharing), node.revoked);
   }
   text += "]\n\n# These come last, so that a copy that was cut short admits nobody.\nsecrets = [\n";
   for (const Secret& secret : keyring.secrets) {

@@ -1,5 +1,6 @@
 #include "keys/keys.h"
 
+#include <fmt/format.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
@@ -13,12 +14,51 @@
 namespace leash::io {
 namespace {
 
-constexpr std::array<std::string_view, 4> kRoleNames{"robot", "relay", "server", "operator"};
+constexpr std::array<std::string_view, 5> kRoleNames{"robot", "relay", "server", "operator",
+                                                     "pool"};
 constexpr std::string_view kRetiredSecretPrefix = "retired-secret:";
 // Keys that are issued in quick succession, or on another machine, may be ahead of the date.
 constexpr std::uint64_t kGenerationsAhead = 60;
+constexpr std::size_t kMaxSiteNameBytes = 64;
+constexpr std::size_t kMaxSiteRelays = 16;
+
+const Pass* find_pass(const NodeKey& key, std::string_view site) {
+  const auto pass =
+      std::ranges::find_if(key.passes, [&](const Pass& one) { return one.site.name == site; });
+  return pass == key.passes.end() ? nullptr : &*pass;
+}
 
 }  // namespace
+
+wire::Identity Claim::node() const {
+  if (identity.role != wire::Role::kPool) return identity;
+  return {identity.name + ":" + replica, wire::Role::kServer, identity.weight, identity.generation,
+          identity.name};
+}
+
+NodeKey NodeKey::at(std::string_view site) const {
+  if (site.empty()) return {claim, key};
+  const Pass* pass = find_pass(*this, site);
+  return {{claim.identity, secret_id_at(site), claim.replica},
+          pass != nullptr ? pass->key : random_secret()};
+}
+
+std::uint32_t NodeKey::secret_id_at(std::string_view site) const {
+  if (site.empty()) return claim.secret_id;
+  const Pass* pass = find_pass(*this, site);
+  return pass != nullptr ? pass->secret_id : 0;
+}
+
+std::string NodeKey::site_of(std::uint32_t secret_id) const {
+  const auto pass = std::ranges::find(passes, secret_id, &Pass::secret_id);
+  return pass == passes.end() ? "" : pass->site.name;
+}
+
+std::vector<wire::Site> NodeKey::sites() const {
+  std::vector<wire::Site> all(passes.size());
+  std::ranges::transform(passes, all.begin(), &Pass::site);
+  return all;
+}
 
 Secret random_secret() {
   Secret secret;
@@ -63,6 +103,39 @@ Result<> check_identity(const wire::Identity& identity) {
   return check_name(identity.name);
 }
 
+Result<> check_replica(const Claim& claim) {
+  if (claim.identity.role == wire::Role::kPool) {
+    return check_name(claim.replica).and_then([&] { return check_name(claim.node().name); });
+  }
+  if (claim.replica.empty()) return {};
+  return fail("only a key of --role pool has replicas");
+}
+
+Result<> check_site(const wire::Site& site) {
+  // It names files and folders too.
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
+  if (site.name.empty() || site.name.size() > kMaxSiteNameBytes ||
+      !std::ranges::all_of(site.name, plain)) {
+    return fail("a site's name must be 1 to {} of A-Z, a-z, 0-9, _ and -", kMaxSiteNameBytes);
+  }
+  const auto is_word = [](const std::string& address) { return check_name(address).has_value(); };
+  if (site.relays.empty() || site.relays.size() > kMaxSiteRelays ||
+      !std::ranges::all_of(site.relays, is_word)) {
+    return fail("a site needs the addresses of 1 to {} of its relays, like 10.0.0.7:7300",
+                kMaxSiteRelays);
+  }
+  if (!(site.planned_slots >= wire::kLeastPlannedSlots &&
+        site.planned_slots <= wire::kMostSiteSlots)) {
+    return fail("a site's planned slots must be from {} to {}", wire::kLeastPlannedSlots,
+                wire::kMostSiteSlots);
+  }
+  if (site.reserved_slots > site.max_slots) {
+    return fail("a site cannot reserve {} slots if it may have at most {}", site.reserved_slots,
+                site.max_slots);
+  }
+  return {};
+}
+
 NodeKey derive_key(const Secret& secret, const wire::Identity& identity) {
   const Claim claim{identity, secret_id(secret)};
   return {claim, keyed_hash(secret, "leash node key " + to_string(claim))};
@@ -80,7 +153,8 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
   }
   // A gap above `revoked` means that older keys still work, so none is left where none do.
   identity.generation = node.issued > node.revoked ? std::max(last + 1, date) : last + 1;
-  node = {role, weight, secret_id(keyring.secrets.back()), identity.generation, node.revoked};
+  node = {role,         weight,      secret_id(keyring.secrets.back()), identity.generation,
+          node.revoked, node.sharing};
   return derive_key(keyring.secrets.back(), identity);
 }
 
@@ -131,8 +205,9 @@ std::string digest(const Keyring& keyring) {
 
 std::string to_string(const Claim& claim) {
   const wire::Identity& identity = claim.identity;
-  return fmt::format("{} {} {} {:08x} {}", to_string(identity.role), identity.weight,
-                     identity.generation, claim.secret_id, identity.name);
+  return fmt::format("{} {} {} {:08x} {}{}{}", to_string(identity.role), identity.weight,
+                     identity.generation, claim.secret_id, identity.name,
+                     claim.replica.empty() ? "" : " ", claim.replica);
 }
 
 Result<Claim> parse_claim(std::string_view text) {
@@ -140,10 +215,10 @@ Result<Claim> parse_claim(std::string_view text) {
   std::string role;
   Claim claim;
   words >> role >> claim.identity.weight >> claim.identity.generation >> std::hex >>
-      claim.secret_id >> claim.identity.name;
+      claim.secret_id >> claim.identity.name >> claim.replica;
   claim.identity.role = parse_role(role).value_or(wire::Role::kRobot);
   // A field that could not be read does not print as it was written.
-  if (!check_identity(claim.identity) || to_string(claim) != text) {
+  if (!check_identity(claim.identity) || !check_replica(claim) || to_string(claim) != text) {
     return fail("it is not the identity of a Leash node");
   }
   return claim;
@@ -155,7 +230,8 @@ std::string_view to_string(wire::Role role) {
 
 Result<wire::Role> parse_role(std::string_view text) {
   const auto* name = std::ranges::find(kRoleNames, text);
-  if (name == kRoleNames.end()) return fail("a role must be robot, relay or server");
+  if (name == kRoleNames.end())
+    return fail("a role must be one of {}", fmt::join(kRoleNames, ", "));
   return static_cast<wire::Role>(name - kRoleNames.begin());
 }
 

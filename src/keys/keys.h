@@ -1,5 +1,7 @@
 // Who may join a cluster. Relays hold its keyring. Each robot and server holds one key, derived
 // from a secret in the keyring and from its own identity, so it can change no part of that.
+//
+// Each site of a region is a cluster with a keyring of its own. See region.h.
 #pragma once
 
 #include <array>
@@ -11,6 +13,7 @@
 
 #include "base/result.h"
 #include "wire/network.h"
+#include "wire/site.h"
 
 namespace leash::io {
 
@@ -25,12 +28,35 @@ inline constexpr std::uint32_t kMaxGeneration = UINT32_MAX;
 struct Claim {
   wire::Identity identity;
   std::uint32_t secret_id = 0;  // Tells which of the keyring's secrets its key comes from.
+  std::string replica;  // Each holder of a pool's key chooses its own. No other node has one.
+
+  // Who its peers take it for. A replica is the server POOL:REPLICA.
+  [[nodiscard]] wire::Identity node() const;
+};
+
+// What lets a node into one of the sites that share it.
+struct Pass {
+  wire::Site site;
+  std::uint32_t secret_id = 0;
+  Secret key{};
 };
 
 struct NodeKey {
   Claim claim;
   Secret key{};
+  std::vector<Pass> passes;  // If there are any, the two above are those of the first.
+
+  // With no name, it is the key of one keyring. For a site that it has no pass to, it opens
+  // nothing.
+  [[nodiscard]] NodeKey at(std::string_view site) const;
+  [[nodiscard]] std::uint32_t secret_id_at(std::string_view site) const;
+  // Whose secret that is. Empty if it is no pass's.
+  [[nodiscard]] std::string site_of(std::uint32_t secret_id) const;
+  [[nodiscard]] std::vector<wire::Site> sites() const;
 };
+
+// Which sites of its region a node's key is for.
+enum class Sharing : std::uint8_t { kThisSite, kSomeSites, kAllSites };
 
 struct Keyring {
   struct Node {
@@ -40,12 +66,14 @@ struct Keyring {
     std::uint32_t secret_id = 0;
     std::uint32_t issued = 0;
     std::uint32_t revoked = 0;  // This generation and all before it.
+    Sharing sharing = Sharing::kThisSite;
   };
 
   std::vector<Secret> secrets;  // Oldest first; never empty. Keys are issued from the last.
   // Also an entry for each retired secret, as if it were a revoked node, which every release keeps.
   // It ties the keyring to older ones with which it shares no secret.
   std::map<std::string, Node> nodes;
+  wire::Site site;  // It has no name unless the cluster is a site of a region.
 };
 
 Secret random_secret();
@@ -58,6 +86,8 @@ inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
 // A name is 1 to kMaxNameBytes of printable ASCII with no spaces.
 Result<> check_name(std::string_view name);
 Result<> check_identity(const wire::Identity& identity);
+Result<> check_replica(const Claim& claim);
+Result<> check_site(const wire::Site& site);
 
 // `identity` must pass check_identity().
 NodeKey derive_key(const Secret& secret, const wire::Identity& identity);

@@ -39,8 +39,10 @@ Result<> WithdrawalNote::check_writable(const std::filesystem::path& key_file) {
   return check_notes_writable(notes_on(key_file, kSuffix));
 }
 
-WithdrawalNote::WithdrawalNote(const std::filesystem::path& key_file, Warn warn)
-    : note_(notes_on(key_file, kSuffix)), warn_(std::move(warn)) {}
+WithdrawalNote::WithdrawalNote(const std::filesystem::path& key_file, Warn warn,
+                               const std::string& site)
+    : note_(notes_on(key_file, fmt::format("{}{}{}", kSuffix, site.empty() ? "" : ".", site))),
+      warn_(std::move(warn)) {}
 
 WithdrawalList WithdrawalNote::read(std::uint32_t secret_id) const {
   Mark noted = note_.read().value();

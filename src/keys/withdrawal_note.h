@@ -1,7 +1,8 @@
 // What a server remembers of the keys that were withdrawn, so that after a restart it can still
 // tell a relay that was restored from a backup. See withdrawals.h.
 //
-// The note is KEY.withdrawn, beside the key or in $STATE_DIRECTORY, and holds no secret.
+// The note is KEY.withdrawn, beside the key or in $STATE_DIRECTORY, and holds no secret. A server
+// that sites share has a KEY.withdrawn.SITE for each.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +20,7 @@ class WithdrawalNote {
  public:
   static Result<> check_writable(const std::filesystem::path& key_file);
 
-  WithdrawalNote(const std::filesystem::path& key_file, Warn warn);
+  WithdrawalNote(const std::filesystem::path& key_file, Warn warn, const std::string& site = {});
 
   // Empty if there is none, or it is damaged. As in a running server, a list that came under
   // another secret has lost its rank.

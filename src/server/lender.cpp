@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/build.h"
+#include "base/time.h"
 #include "server/lending.h"
+#include "server/sharing.h"
 #include "wire/stamp.h"
 #include "wire/throttle.h"
 
@@ -14,25 +16,39 @@ constexpr Duration kBuildPeriod = 2s;
 
 }  // namespace
 
-Lender::Lender(Instant now, const std::string& name, const std::vector<std::string>& relays,
-               wire::Network& network, Slots& slots, const MeasuredModel& model, std::uint64_t seed)
+Lender::Lender(Instant now, const Options& options, wire::Network& network, Slots& slots,
+               const MeasuredModel& model, std::uint64_t seed)
     : network_(network),
       slots_(slots),
       model_(model),
-      roster_(name, relays, wire::kRelaysOfAServer, network, wire::Role::kServer),
+      sites_(options.name, options.home, network),
       random_(seed),
       boot_(seed),
-      next_lending_(now) {}
+      next_lending_(now) {
+  set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
+                                       : options.sites);
+  // Between sites that gains 3% of the metres, but gives a small site five times the jolts.
+  slots_.may_spare = [this](LinkId holder, LinkId relay) {
+    const Borrower* one = find(holder);
+    const Borrower* other = find(relay);
+    return !sites_.shared() || (one != nullptr && other != nullptr && one->site == other->site);
+  };
+}
+
+void Lender::set_sites(Instant now, const std::vector<wire::Site>& sites) {
+  for (const LinkId closed : sites_.set(now, sites)) forget(closed);
+}
 
 void Lender::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
-  if (!roster_.on_link_up(now, link, peer)) return;
+  LinkedSite* site = sites_.on_link_up(now, link, peer);
+  if (site == nullptr) return;
   had_relay_ = true;
-  borrowers_.push_back({.channel = wire::Channel(network_, link), .name = peer.name});
+  borrowers_.push_back({.channel = wire::Channel(network_, link), .name = peer.name, .site = site});
   send_offer(now, borrowers_.back());
 }
 
 void Lender::on_link_down(LinkId link) {
-  roster_.on_link_down(link);
+  sites_.on_link_down(link);
   forget(link);
 }
 
@@ -48,15 +64,15 @@ void Lender::forget(LinkId link) {
 void Lender::on_need(Instant now, Borrower& from, const wire::Need& need) {
   if (!from.on_need(now, need)) return;
   farewell_.on_echo(wire::to_instant(need.offer_sent_us()));
-  roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed(),
-                  wire::throttle_in(need));
+  from.site->roster->on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()),
+                             !need.closed(), wire::throttle_in(need));
   lend(now, &from);
 }
 
 void Lender::on_model_ready(Instant now, const std::string& version) {
   has_model_ = true;
   version_ = version;
-  roster_.set_version(version);
+  sites_.set_version(version);
   offer_to_all(now);
 }
 
@@ -80,9 +96,10 @@ bool Lender::maintain(Instant now) {
   if (now < next_lending_) return false;
   next_lending_ = now + kLendingPeriod;
   if (leaving()) farewell_.pass(now);
-  follow_directory(now);
+  note_loans();
   // A new cell takes slots only as fast as it gets robots.
-  for (const LinkId closed : roster_.maintain(now, slots_.begin()->lent_to)) forget(closed);
+  for (const LinkId closed : sites_.maintain(now, borrowers_, slots_.begin()->lent_to))
+    forget(closed);
   return true;
 }
 
@@ -103,14 +120,7 @@ void Lender::lend(Instant now, const Borrower* asker) {
   std::vector<LinkId> changed;
   for (Slot& slot : slots_) {
     if (!slot.open) continue;
-    const Borrower* holder = find(slot.lent_to);
-    LinkId next = slot.lent_to;
-    if (holder == nullptr || !holder->can_borrow(now)) {
-      next = choose_heir(now, borrowers_, random_);
-    } else if (asker != nullptr && asker != holder &&
-               random_.chance(chance_of_move(now, borrowers_, *holder, *asker))) {
-      next = asker->link();
-    }
+    const LinkId next = next_holder(now, slot, asker);
     if (next != slot.lent_to) changed.insert(changed.end(), {slot.lent_to, next});
     slot.lent_to = next;
   }
@@ -121,12 +131,30 @@ void Lender::lend(Instant now, const Borrower* asker) {
   }
 }
 
-void Lender::follow_directory(Instant now) {
-  const Borrower* leader = largest(now, borrowers_);
-  if (leader == nullptr && !borrowers_.empty()) leader = &borrowers_.front();
-  if (leader == nullptr || leader->directory.relays().empty()) return;
-  if (leader->directory.digest() != roster_.directory_digest()) {
-    roster_.on_directory(leader->directory);
+LinkId Lender::next_holder(Instant now, const Slot& slot, const Borrower* asker) {
+  const Borrower* holder = find(slot.lent_to);
+  if (holder == nullptr && !sites_.shared()) {
+    return choose_heir(now, borrowers_, random_, &*sites_.begin());
+  }
+  if (holder != nullptr && !holder->can_borrow(now)) {
+    holder->site->bereaved = now;
+    return choose_heir(now, borrowers_, random_, holder->site);
+  }
+  if (asker == nullptr) return slot.lent_to;
+  if (asker == holder) {
+    return sites_.shared() && random_.chance(chance_of_recall(*holder)) ? LinkId{} : slot.lent_to;
+  }
+  const double chance = holder != nullptr && holder->site == asker->site
+                            ? chance_of_move(now, borrowers_, *holder, *asker)
+                            : chance_between_sites(now, holder, *asker);
+  return random_.chance(chance) ? asker->link() : slot.lent_to;
+}
+
+void Lender::note_loans() {
+  const double fading = to_seconds(kLendingPeriod) / to_seconds(kLoansRememberedFor);
+  for (LinkedSite& site : sites_) site.lately_lent *= 1 - fading;
+  for (const Slot& slot : slots_) {
+    if (const Borrower* holder = find(slot.lent_to)) holder->site->lately_lent += fading;
   }
 }
 
@@ -146,9 +174,14 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_slots(model_.capacity().slots);
   offer.set_timed(model_.timed());
   offer.set_follows_places(true);
+  if (sites_.shared()) {
+    offer.set_worth(static_cast<float>(worth_to(to)));
+    offer.set_round_trip_us(wire::to_wire(to.round_trip));
+  }
   Duration detour{};
   for (const Borrower& other : borrowers_) {
-    if (other.can_borrow(now)) detour = std::max(detour, to.detour_beyond(other));
+    if (other.site == to.site && other.can_borrow(now))
+      detour = std::max(detour, to.detour_beyond(other));
   }
   offer.set_detour_us(wire::to_wire(detour));
   to.channel.describe(now, *offer.mutable_intake());
@@ -182,9 +215,13 @@ void Lender::offer_to_holder(Instant now, LinkId holder, LinkId but) {
 
 void Lender::send_copy(Instant now, LinkId asker, const std::string& standby,
                        wire::Envelope& message) {
+  // With no asker, the answer's site is unknown, and no other site may be given it.
+  const Borrower* asked = find(asker);
+  if (asked == nullptr && sites_.shared()) return;
   Borrower* courier = nullptr;
   for (Borrower& borrower : borrowers_) {
     if (borrower.link() == asker || !borrower.can_borrow(now)) continue;
+    if (asked != nullptr && borrower.site != asked->site) continue;
     if (courier == nullptr || borrower.name == standby) courier = &borrower;
   }
   if (courier == nullptr || standby.empty()) return;

@@ -9,17 +9,18 @@
 #include "base/random.h"
 #include "server/borrower.h"
 #include "server/measured_model.h"
+#include "server/server.h"
+#include "server/sites.h"
 #include "server/slots.h"
 #include "wire/farewell.h"
-#include "wire/roster.h"
 
 namespace leash::server {
 
 class Lender {
  public:
   // `network`, `slots` and `model` must outlive it.
-  Lender(Instant now, const std::string& name, const std::vector<std::string>& relays,
-         wire::Network& network, Slots& slots, const MeasuredModel& model, std::uint64_t seed);
+  Lender(Instant now, const Options& options, wire::Network& network, Slots& slots,
+         const MeasuredModel& model, std::uint64_t seed);
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
   void on_link_down(LinkId link);
@@ -27,6 +28,7 @@ class Lender {
   void on_model_ready(Instant now, const std::string& version);
   void on_model_lost(Instant now);
   void drain(Instant now);
+  void set_sites(Instant now, const std::vector<wire::Site>& sites);
 
   // Dials and drops relays, once in each lending period. True if it did, and then lend() is due.
   bool maintain(Instant now);
@@ -57,14 +59,15 @@ class Lender {
 
  private:
   void forget(LinkId link);
-  void follow_directory(Instant now);
+  LinkId next_holder(Instant now, const Slot& slot, const Borrower* asker);
+  void note_loans();
   [[nodiscard]] Instant next_offer(const Borrower& borrower) const;
   void send_offer(Instant now, Borrower& to);
 
   wire::Network& network_;
   Slots& slots_;
   const MeasuredModel& model_;
-  wire::Roster roster_;
+  Sites sites_;
   std::vector<Borrower> borrowers_;
   Random random_;
   std::uint64_t boot_;

@@ -8,6 +8,7 @@
 
 #include "server/model.h"
 #include "wire/network.h"
+#include "wire/site.h"
 
 namespace leash::server {
 
@@ -21,6 +22,8 @@ struct Options {
   int slots = 1;
   int max_batch = 1;  // The most rows in one call: see models::Config.
   Warn warn = [](const std::string&) {};
+  std::vector<wire::Site> sites;  // That share it. If there are any, `relays` is not used.
+  std::string home;               // The one that it stands at, if any.
 };
 
 // A copy of the server's state, for operators. Counts run from the start.
@@ -60,6 +63,9 @@ class Server final : public wire::Node, public ModelListener {
   void on_model_lost(Instant now) override;
   void on_model_done(Instant now, CallId call, ModelOutputs outputs) override;
   void on_model_replied(Instant at, CallId call) override;
+
+  // There must be at least one.
+  void set_sites(Instant now, const std::vector<wire::Site>& sites);
 
   // Takes no more work. drained() turns true once running work has ended and the relays know, or
   // after half a second. While no relay knows, it dials on for three seconds.

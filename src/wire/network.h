@@ -23,7 +23,8 @@ inline constexpr int kMaxNamedValues = 16;
 // Names of nodes, addresses and model versions.
 inline constexpr std::size_t kMaxNameBytes = 128;
 
-enum class Role : std::uint8_t { kRobot, kRelay, kServer, kOperator };
+// A pool is the role of a key alone. Each node that holds one is a server.
+enum class Role : std::uint8_t { kRobot, kRelay, kServer, kOperator, kPool };
 
 // What a link's handshake proved about its far end.
 struct Identity {
@@ -31,6 +32,7 @@ struct Identity {
   Role role = Role::kRobot;
   double weight = 1;
   std::uint32_t generation = 1;
+  std::string pool;  // Of a server that is one of a pool's replicas.
 };
 
 // No call here calls back into the Node before it returns. Unknown links are ignored.
@@ -47,6 +49,10 @@ class Network {
   }
   // Shakes hands with the relay at "host:port", again and again until it succeeds or is closed.
   virtual LinkId dial(const std::string& address) = 0;
+  // For a node whose key names sites. Only a relay of that site can finish the handshake.
+  virtual LinkId dial_at(const std::string& /*site*/, const std::string& address) {
+    return dial(address);
+  }
   // Its handshake is getting replies, however slowly.
   [[nodiscard]] virtual bool is_answering(LinkId /*link*/) const { return false; }
   // For its statistics: a message that had partly come was given up.

@@ -70,12 +70,6 @@ TEST_F(ArrangeTest, AClaimBeatsAMajority) {
   EXPECT_THAT(places(), ElementsAre(1, 0));
 }
 
-TEST_F(ArrangeTest, EveryRelaySteersWhileOneHearsANodeThatIgnoresPlaces) {
-  count({100, 0, 0});
-  censuses_[2].set_spread(true);
-  EXPECT_THAT(places(), ElementsAre(0, 0, 0));
-}
-
 TEST_F(ArrangeTest, StrainSplitsACellInFourUnlessThatLeavesItsPartsTiny) {
   for (const auto& [robots, cells] : {std::pair(400U, 4), {100U, 2}, {60U, 1}}) {
     count({robots, 0, 0, 0, 0, 0});

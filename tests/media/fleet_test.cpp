@@ -4,20 +4,17 @@
 namespace leash::sim {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
-
 constexpr std::string_view kHead = "warmup_s = 3\nduration_s = 12\nlimits.expire_after_ms = 1500\n";
 
-std::string two_sites(std::string_view faults, std::string_view keys_of_a = "") {
+std::string two_sites(std::string_view faults) {
   return fmt::format(R"({}
     faults = [{}]
-    places = [{{name = "a" {}}}, {{name = "b"}}, {{name = "zone", relays = 0}}]
+    places = [{{name = "a"}}, {{name = "b"}}, {{name = "zone", relays = 0}}]
     paths = [{{between = ["a", "zone"], round_trip_ms = 40}}]
     radios = [{{place = "b", cells = 1, fade_ms = 0, roam_every_m = 0}}]
     robots = [{{name = "as", place = "a", count = 3, trip_m = [99]}}, {{name = "bs", place = "b", count = 2, trip_m = [99]}}]
     servers = [{{name = "far", place = "zone", count = 6, tail_share = 0}}, {{name = "own", place = "b", count = 4, tail_share = 0}}])",
-                     kHead, faults, keys_of_a);
+                     kHead, faults);
 }
 
 TEST(Places, EachHasItsOwnFiguresAndACutLineStopsOnlyThoseBehindIt) {
@@ -35,11 +32,6 @@ TEST(Places, EachHasItsOwnFiguresAndACutLineStopsOnlyThoseBehindIt) {
   EXPECT_EQ(cut.report.media.lines.at("b").outward.mbit_s, 0);
   EXPECT_EQ(cut.report.faults.at(0).robots, 5);
   EXPECT_EQ(cut.records().hosts().front().faults.size(), 2);
-}
-
-TEST(Places, AReserveIsSaidToHaveNoEffect) {
-  EXPECT_THAT(Simulated(two_sites("", ", reserved_slots = 2")).report.media.caveats,
-              ElementsAre(HasSubstr("reserved_slots had no effect")));
 }
 
 TEST(Places, RobotsWithNoRelayInReachStand) {

@@ -1,4 +1,5 @@
 // What a scenario says of radios and places, and what it may not.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <filesystem>
@@ -51,7 +52,16 @@ TEST(Keys, ANodeIsGivenOnlyTheRelaysThatItsConfigWouldList) {
     EXPECT_THAT(relays_of(node), UnorderedElementsAre("a-relays:0", "a-relays:1")) << node;
   }
   EXPECT_THAT(relays_of("remote:0"), ElementsAre("b-relays:0"));
-  EXPECT_THAT(relays_of("far:0"), UnorderedElementsAre("a-relays:0", "a-relays:1", "b-relays:0"));
+  const auto sites_of = [&](std::string_view server) {
+    std::vector<std::string> sites;
+    const auto name = [&](NodeIndex relay) { return scenario.nodes[relay].name; };
+    for (const wire::Site& site : scenario.sites_of(scenario.find(server).value_or(0), name)) {
+      sites.push_back(fmt::format("{} at {}", site.name, fmt::join(site.relays, " ")));
+    }
+    return sites;
+  };
+  EXPECT_THAT(sites_of("far:0"), ElementsAre("a at a-relays:0 a-relays:1", "b at b-relays:0"));
+  EXPECT_THAT(sites_of("own:0"), ElementsAre());
   EXPECT_EQ(scenario.resolve("relays").value().size(), 3);
 }
 

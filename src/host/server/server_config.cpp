@@ -1,19 +1,45 @@
 #include "host/server/server_config.h"
 
+#include <boost/asio/ip/host_name.hpp>
+
 #include "host/console.h"
 #include "models/models.h"
 
 namespace leash::host {
+namespace {
+
+void read_replica(config::Table root, io::Claim& claim) {
+  const bool pooled = claim.identity.role == wire::Role::kPool;
+  claim.replica = root.text("replica", pooled ? boost::asio::ip::host_name() : "");
+  if (const Result<> named = io::check_replica(claim); !named) {
+    root.refuse("replica", named.error().message);
+  }
+}
+
+std::string read_home(config::Table root, const io::NodeKey& key) {
+  std::string home = root.text("site");
+  if (!home.empty() && key.secret_id_at(home) == 0) {
+    root.refuse("site",
+                "this server's key names no such site; remove this line, or issue the key "
+                "from a folder that has that site's keyring");
+  }
+  return home;
+}
+
+}  // namespace
 
 ServerConfig read_server_config(config::Table root) {
-  const Membership membership = read_membership(root, wire::Role::kServer);
+  Membership membership = read_membership(root, wire::Role::kServer);
+  read_replica(root, membership.key.claim);
   const models::Config model = models::read_config(root.table("model"));
   return {.membership = membership,
-          .options = {.name = membership.key.claim.identity.name,
+          .options = {.name = membership.key.claim.node().name,
                       .relays = membership.relays,
                       .slots = static_cast<int>(root.integer("slots", 1, {1, 64})),
                       .max_batch = static_cast<int>(model.max_batch),
-                      .warn = warn},
+                      .warn = warn,
+                      .sites = membership.key.sites(),
+                      .home = read_home(root, membership.key)},
           .http = read_address(root, "http", ""),
           .model = model};
 }

@@ -23,7 +23,10 @@ class ServerHost : public NodeHost<server::Server> {
         }) {}
 
   // For the handshakes from now on.
-  void set_key(io::NodeKey key) { network_.set_credentials(std::move(key)); }
+  void set_key(io::NodeKey key) {
+    if (!key.passes.empty()) node_.set_sites(now(), key.sites());
+    network_.set_credentials(std::move(key));
+  }
 
   // As in ask().
   std::future<Snapshot> snapshot() {

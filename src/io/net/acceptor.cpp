@@ -83,7 +83,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   if (handshake->dtls->take_proof(proof, key_for, reply)) {
     endpoint_.send(from, reply);
     note_finished(handshake->nonce + to_string(from));
-    return Session{std::move(handshake->dtls), from, claim->identity, *claim};
+    return Session{std::move(handshake->dtls), from, claim->node(), *claim};
   }
   if (handshake->overlaps) return {};
   ++endpoint_.stats.refused_handshakes;

@@ -16,8 +16,9 @@ constexpr Duration kAddressesLast = 5s;
 
 }  // namespace
 
-void Dialler::dial(LinkId link, const std::string& address) {
+void Dialler::dial(LinkId link, const std::string& address, const std::string& site) {
   dials_.try_emplace(link, endpoint_.loop, address, [this, link] { try_again(link); });
+  dials_.at(link).site = site;
   try_again(link);
 }
 
@@ -48,7 +49,7 @@ void Dialler::try_again(LinkId link) {
   dial.retry.set(endpoint_.now() + dial.patience);
   const Address& address = addresses[turn];
   if (!by_address_.emplace(address, link).second) return;
-  const NodeKey key = next_key(dial.target);
+  const NodeKey key = next_key(dial);
   std::string hello;
   dial.address = address;
   dial.claim = key.claim;
@@ -75,7 +76,7 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
     // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
     const Address address{.ip = from.ip, .port = from.port};
     std::pair done{link->second,
-                   Session{std::move(dial.dtls), address, std::move(relay), dial.claim}};
+                   Session{std::move(dial.dtls), address, std::move(relay), dial.claim, dial.site}};
     release_address(dial);
     return done;
   }
@@ -115,10 +116,10 @@ void Dialler::release_address(Dial& dial) {
 }
 
 // While a secret is being replaced, two relays may have only one in common, so each gets a turn.
-NodeKey Dialler::next_key(const std::string& target) {
+NodeKey Dialler::next_key(const Dial& dial) {
   const RelayKeys* relay = endpoint_.relay_keys();
-  if (relay == nullptr) return std::get<NodeKey>(endpoint_.credentials);
-  const auto failures = failures_.find(target);
+  if (relay == nullptr) return endpoint_.own_key().at(dial.site);
+  const auto failures = failures_.find(dial.target);
   const std::size_t refusals = failures == failures_.end() ? 0 : failures->second.unwelcome;
   const std::vector<Secret>& secrets = relay->keyring.secrets;
   return derive_key(secrets[secrets.size() - 1 - refusals % secrets.size()],

@@ -14,7 +14,7 @@ class Dialler {
   explicit Dialler(Endpoint& endpoint) : endpoint_(endpoint) {}
 
   // The addresses of a name take turns.
-  void dial(LinkId link, const std::string& address);
+  void dial(LinkId link, const std::string& address, const std::string& site = {});
   // Shakes hands anew for a link that is up, beside its session.
   void try_again(LinkId link);
   // Call this when a dialled link ends, whether or not it came up.
@@ -29,6 +29,7 @@ class Dialler {
         : target(std::move(to)), retry(loop, std::move(on_retry)) {}
 
     std::string target;
+    std::string site;
     Timer retry;
     Duration patience{};
     std::size_t attempts = 0;
@@ -48,7 +49,7 @@ class Dialler {
 
   void note_failure(const Dial& dial);
   void release_address(Dial& dial);
-  NodeKey next_key(const std::string& target);
+  NodeKey next_key(const Dial& dial);
 
   Endpoint& endpoint_;
   std::map<LinkId, Dial> dials_;

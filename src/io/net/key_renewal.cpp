@@ -26,7 +26,7 @@ KeyRenewal::KeyRenewal(Endpoint& endpoint, Dialler& dialler, End end)
 
 void KeyRenewal::begin(Duration within) {
   step_ = within / kRenewalSteps;
-  const Duration wait(stable_hash(endpoint_.own_claim().identity.name) %
+  const Duration wait(stable_hash(endpoint_.own_key().claim.node().name) %
                       (kStepsToBegin * step_).count());
   for (auto& [id, link] : links_) {
     if (endpoint_.goes_by(link.claim)) link.ends = kNever;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "keys/withdrawal_note.h"
-
 namespace leash::io {
 namespace {
 
@@ -19,9 +17,25 @@ ListExchange::ListExchange(Endpoint& endpoint) : endpoint_(endpoint) {
   if (const RelayKeys* relay = endpoint.relay_keys()) endpoint.heard.set_keyring(relay->keyring);
 }
 
-void ListExchange::keep_in(WithdrawalNote& note) {
-  note_ = &note;
-  carried_ = note.read(endpoint_.own_claim().secret_id);
+void ListExchange::keep_beside(std::filesystem::path key_file, Warn warn) {
+  key_file_ = std::move(key_file);
+  warn_ = std::move(warn);
+  if (endpoint_.own_key().passes.empty()) carried("");
+  for (const Pass& pass : endpoint_.own_key().passes) carried(pass.site.name);
+}
+
+ListExchange::Carried& ListExchange::carried(const std::string& site) {
+  const std::uint32_t secret_id = endpoint_.own_key().secret_id_at(site);
+  const auto [entry, is_new] = carried_.try_emplace(site);
+  Carried& kept = entry->second;
+  if (is_new && !key_file_.empty()) {
+    kept.list = kept.note.emplace(key_file_, warn_, site).read(secret_id);
+  } else if (kept.secret_id != secret_id) {
+    // The thief of the old secret may have given it a list that outranks every true one.
+    kept.list.rank = 0;
+  }
+  kept.secret_id = secret_id;
+  return kept;
 }
 
 std::unique_ptr<ListExchange::Party> ListExchange::join(const Session& session) {
@@ -32,7 +46,7 @@ std::unique_ptr<ListExchange::Party> ListExchange::join(const Session& session) 
 
 std::string ListExchange::offer(Party& party, const Session& session) {
   if (is_archive(session.peer) && !informed_) return {};
-  return party.transfer.offer(endpoint_.now(), own_list());
+  return party.transfer.offer(endpoint_.now(), own_list(session));
 }
 
 ListExchange::Outcome ListExchange::take(Party& party, const Session& session,
@@ -46,19 +60,20 @@ bool ListExchange::is_cleared(const Party& party) const {
          (party.offered == party.cleared || endpoint_.heard.has_taken(*party.offered));
 }
 
-const WithdrawalList& ListExchange::own_list() const {
-  return endpoint_.relay_keys() != nullptr ? endpoint_.heard.latest() : carried_;
+const WithdrawalList& ListExchange::own_list(const Session& session) {
+  return endpoint_.relay_keys() != nullptr ? endpoint_.heard.latest() : carried(session.site).list;
 }
 
 ListExchange::Outcome ListExchange::take_as_server(Party& party, const Session& session,
                                                    std::string_view datagram) {
+  Carried& kept = carried(session.site);
   const auto wanted = [&](std::uint64_t /*id*/, std::uint64_t rank) {
-    return rank > carried_.rank && endpoint_.goes_by(session.dialler);
+    return rank > kept.list.rank && endpoint_.goes_by(session.dialler);
   };
-  ListTransfer::Outcome got = party.transfer.take(datagram, carried_, kPiecesAtOnce, wanted);
+  ListTransfer::Outcome got = party.transfer.take(datagram, kept.list, kPiecesAtOnce, wanted);
   if (got.whole) {
-    carried_ = std::move(*got.whole);
-    if (note_ != nullptr) note_->write(endpoint_.own_claim().secret_id, carried_);
+    kept.list = std::move(*got.whole);
+    if (kept.note) kept.note->write(kept.secret_id, kept.list);
   }
   return {std::move(got.replies)};
 }
@@ -72,7 +87,7 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
     return !endpoint_.heard.has_taken(id);
   };
   const std::size_t pieces = server && party.offered ? 1 : kPiecesAtOnce;
-  ListTransfer::Outcome got = party.transfer.take(datagram, own_list(), pieces, wanted);
+  ListTransfer::Outcome got = party.transfer.take(datagram, own_list(session), pieces, wanted);
   const bool has_none = got.whole && got.whole->sealed.empty();
   const bool withdraws =
       got.whole && endpoint_.heard.take(endpoint_.relay_keys()->keyring, got.whole->sealed);

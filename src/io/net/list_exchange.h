@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,6 +13,7 @@
 
 #include "io/net/list_transfer.h"
 #include "io/net/session.h"
+#include "keys/withdrawal_note.h"
 
 namespace leash::io {
 
@@ -31,10 +34,8 @@ class ListExchange {
 
   explicit ListExchange(Endpoint& endpoint);
 
-  // As SecureNetwork::keep_withdrawals_in().
-  void keep_in(WithdrawalNote& note);
-  // The thief of a server's old secret may have given it a list that outranks every true one.
-  void on_new_secret() { carried_.rank = 0; }
+  // As SecureNetwork::keep_withdrawals_beside().
+  void keep_beside(std::filesystem::path key_file, Warn warn);
 
   // Null for the link of a robot or an operator, which take no part.
   static std::unique_ptr<Party> join(const Session& session);
@@ -45,13 +46,22 @@ class ListExchange {
   [[nodiscard]] bool is_cleared(const Party& party) const;
 
  private:
-  [[nodiscard]] const WithdrawalList& own_list() const;
+  // The latest list that a server has been given by one site, which has no say over another's.
+  struct Carried {
+    std::uint32_t secret_id = 0;  // Of the server's key there.
+    WithdrawalList list;
+    std::optional<WithdrawalNote> note;
+  };
+
+  Carried& carried(const std::string& site);
+  const WithdrawalList& own_list(const Session& session);
   Outcome take_as_server(Party& party, const Session& session, std::string_view datagram);
   Outcome take_as_relay(Party& party, const Session& session, std::string_view datagram);
 
   Endpoint& endpoint_;
-  WithdrawalList carried_;  // The latest that a server has been given.
-  WithdrawalNote* note_ = nullptr;
+  std::map<std::string, Carried> carried_;
+  std::filesystem::path key_file_;  // Empty: no notes are kept.
+  Warn warn_;
   // A relay may have been restored together with the archive. So it vouches for its list to no
   // archive until it has had a server's.
   bool informed_ = false;

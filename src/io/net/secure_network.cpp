@@ -60,14 +60,9 @@ class SecureNetwork::Links {
 
   void set_credentials(Credentials credentials, Duration within) {
     assert(credentials.index() == endpoint_.credentials.index());
-    std::swap(endpoint_.credentials, credentials);
+    endpoint_.credentials = std::move(credentials);
     const RelayKeys* relay = endpoint_.relay_keys();
-    if (relay == nullptr) {
-      if (endpoint_.own_claim().secret_id != std::get<NodeKey>(credentials).claim.secret_id) {
-        lists_.on_new_secret();
-      }
-      return renewal_.begin(within);
-    }
+    if (relay == nullptr) return renewal_.begin(within);
     endpoint_.heard.set_keyring(relay->keyring);
     end_refused_links();
   }
@@ -94,9 +89,9 @@ class SecureNetwork::Links {
     return spelt;
   }
 
-  LinkId dial(const std::string& address) {
+  LinkId dial(const std::string& address, const std::string& site = {}) {
     const LinkId id = new_id();
-    dialler_.dial(id, address);
+    dialler_.dial(id, address, site);
     return id;
   }
 
@@ -401,7 +396,9 @@ std::uint32_t SecureNetwork::proven_generation() const {
 void SecureNetwork::on_proven(OnProven listener) {
   links_->renewal().on_proven(std::move(listener));
 }
-void SecureNetwork::keep_withdrawals_in(WithdrawalNote& note) { links_->lists().keep_in(note); }
+void SecureNetwork::keep_withdrawals_beside(std::filesystem::path key_file, Warn warn) {
+  links_->lists().keep_beside(std::move(key_file), std::move(warn));
+}
 Result<> SecureNetwork::check_not_withdrawn(const Claim& claim) const {
   return links_->withdrawn().check(claim);
 }
@@ -412,6 +409,9 @@ std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duratio
   return links_->look_up(host, max_age);
 }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
+LinkId SecureNetwork::dial_at(const std::string& site, const std::string& address) {
+  return links_->dial(address, site);
+}
 bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answering(link); }
 void SecureNetwork::count_incomplete() { links_->count_incomplete(); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }

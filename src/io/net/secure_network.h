@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <variant>
@@ -16,7 +17,6 @@
 namespace leash::io {
 
 class HeardKeys;
-class WithdrawalNote;
 
 struct RelayKeys {
   std::string name;
@@ -76,8 +76,8 @@ class SecureNetwork final : public wire::Network {
   using OnProven = std::function<void(const wire::Identity&)>;
   void on_proven(OnProven listener);
   // A server goes on from the list that is noted there, and notes each later one. Call this before
-  // the loop runs. `note` must outlive the loop's running.
-  void keep_withdrawals_in(WithdrawalNote& note);
+  // the loop runs. `warn` is called on other threads too.
+  void keep_withdrawals_beside(std::filesystem::path key_file, Warn warn);
 
   // For a holder of the keyring. Refuses a key that another's keyring has withdrawn.
   [[nodiscard]] Result<> check_not_withdrawn(const Claim& claim) const;
@@ -89,6 +89,7 @@ class SecureNetwork final : public wire::Network {
   [[nodiscard]] bool is_name(const std::string& host) const override;
   std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
   LinkId dial(const std::string& address) override;
+  LinkId dial_at(const std::string& site, const std::string& address) override;
   [[nodiscard]] bool is_answering(LinkId link) const override;
   void count_incomplete() override;
   void close(LinkId link) override;

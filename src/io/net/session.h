@@ -31,11 +31,12 @@ struct Endpoint {
   }
 
   // For a robot or a server.
-  [[nodiscard]] const Claim& own_claim() const { return std::get<NodeKey>(credentials).claim; }
+  [[nodiscard]] const NodeKey& own_key() const { return std::get<NodeKey>(credentials); }
   // Whether a link that was dialled with that key may still live.
   [[nodiscard]] bool goes_by(const Claim& dialler) const {
     if (relay_keys() != nullptr) return admit(dialler).has_value();
-    return to_string(dialler) == to_string(own_claim());
+    return to_string(dialler) ==
+           to_string(own_key().at(own_key().site_of(dialler.secret_id)).claim);
   }
 
   std::vector<Address> look_up(const std::string& target, Duration max_age) {
@@ -58,6 +59,7 @@ struct Session {
   Address address;
   wire::Identity peer;
   Claim dialler;
+  std::string site;  // As in Network::dial_at().
 };
 
 }  // namespace leash::io

@@ -25,11 +25,8 @@ LineFigures figures_of(const records::LineUse& use, Duration measured) {
           .dropped_share = ratio(use.dropped_bytes, use.carried_bytes + use.dropped_bytes)};
 }
 
-std::vector<std::string> caveats_on(const lab::Scenario& scenario, records::Punctuality carriers) {
+std::vector<std::string> caveats_on(records::Punctuality carriers) {
   std::vector<std::string> caveats;
-  if (std::ranges::any_of(scenario.places, &lab::Place::reserved_slots)) {
-    caveats.emplace_back("reserved_slots had no effect, since no node can be told of a reserve");
-  }
   if (ratio(carriers.late, carriers.deliveries) > kMostLateShare || carriers.missed > 0) {
     caveats.push_back(fmt::format(
         "This machine did not keep up with the radios and lines: {:.1f}% of messages came over {} "
@@ -68,7 +65,7 @@ MediaUse sum_media_use(const lab::Scenario& scenario,
                   carriers.restarted || restarted};
     }
   }
-  all.caveats = caveats_on(scenario, carriers);
+  all.caveats = caveats_on(carriers);
   return all;
 }
 

@@ -87,8 +87,7 @@ Result<> run_relay(Station& station, const ops::Port* http) {
   options.on_plan = [&](const wire::Plan& plan) {
     records.write(plan.robot(), record_of(plan, station.name(), station.site.clock.now()));
   };
-  host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
-                        station.warner());
+  host::RelayHost relay(station.loop, station.socket, station.keyring(), options, station.warner());
   std::jthread endpoints;
   if (http) endpoints = ops::serve_http(*http, ops::endpoints_of(relay));
   io::Timer counting(station.loop, [&] {
@@ -109,9 +108,12 @@ Result<> run_server(Station& station) {
   auto records = TRY(open_records(station));
   const auto model = TRY(open_model(station));
   RecordedModel recorded(station.scenario, station.node, *model, records);
-  auto options = server_options(station.scenario, station.node, station.first_relays());
+  auto options = server_options(
+      station.scenario, station.node, station.first_relays(),
+      [&](NodeIndex relay) { return io::to_string(station.site.address_of(relay)); });
   options.warn = station.warner();
-  host::ServerHost server(station.loop, station.socket, station.key(), options, recorded);
+  host::ServerHost server(station.loop, station.socket, station.key(options.sites), options,
+                          recorded);
   station.run([&] { server.drain(); });
   return records.flush();
 }

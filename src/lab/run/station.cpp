@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "keys/region.h"
 #include "lab/run/signals.h"
 
 namespace leash::lab {
@@ -20,8 +21,26 @@ Station::Station(const Site& on, NodeIndex index, int udp)
   site.state(node).port = socket.local_address().port;
 }
 
-io::NodeKey Station::key() const {
-  return io::derive_key(site.keyring.secrets.back(), scenario.identity(node));
+// Each machine of a run makes the same one.
+io::Keyring Station::keyring_of(const wire::Site& place) const {
+  return {.secrets = {io::keyed_hash(site.keyring.secrets.back(), "leash lab " + place.name)},
+          .site = place};
+}
+
+io::Keyring Station::keyring() const {
+  const std::vector<NodeIndex> relays = scenario.first_relays(node);
+  if (scenario.places.empty() || relays.empty()) return site.keyring;
+  return keyring_of(scenario.places[scenario.nodes[relays.front()].place].site);
+}
+
+io::NodeKey Station::key(const std::vector<wire::Site>& shared_by) const {
+  io::NodeKey key = io::derive_key(keyring().secrets.back(), scenario.identity(node));
+  if (shared_by.empty()) return key;
+  // Each group of shared servers is a pool, and GROUP:7 is its replica 7.
+  const std::string& pool = scenario.server_group(node).name;
+  key.claim = {.identity = {pool, wire::Role::kPool}, .replica = name().substr(pool.size() + 1)};
+  for (const wire::Site& place : shared_by) io::add_pass(key, keyring_of(place));
+  return key;
 }
 
 std::vector<std::string> Station::first_relays() const {

@@ -21,7 +21,10 @@ struct Station {
 
   [[nodiscard]] const std::string& name() const { return scenario.nodes[node].name; }
   // For a robot or a server.
-  [[nodiscard]] io::NodeKey key() const;
+  [[nodiscard]] io::Keyring keyring_of(const wire::Site& place) const;
+  // That of its relays.
+  [[nodiscard]] io::Keyring keyring() const;
+  [[nodiscard]] io::NodeKey key(const std::vector<wire::Site>& shared_by = {}) const;
   [[nodiscard]] std::vector<std::string> first_relays() const;
   // Appends each sentence to the run's warnings.txt.
   [[nodiscard]] std::function<void(const std::string&)> warner() const;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "lab/scenario/fault.h"
+#include "wire/site.h"
 
 namespace leash::lab {
 
@@ -26,7 +27,7 @@ struct Place {
   double line_bit_s = 0;  // Each way. 0: no limit.
   Duration line_queue = 30ms;
   bool shares_servers = true;
-  std::int64_t reserved_slots = 0;    // No node can be told of these yet.
+  wire::Site site;                    // As a key would describe it, but for its relays' addresses.
   std::map<std::size_t, Path> paths;  // By the place that each leads to.
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxPlaces = 1'000;
 constexpr std::size_t kMaxPaths = 100'000;
 constexpr config::Range kLineMbitS{0, 1e7};
+constexpr double kPeakOverMean = 1.25;
 constexpr double kLeastMbitS = 0.001;
 
 // The first place, if there is no such.
@@ -44,7 +45,12 @@ Place read_place(config::Table table, const Scenario& scenario) {
                  "a place keeps its servers by giving them only its own relays, and this one has "
                  "none; give it relays, or remove this key");
   }
-  place.reserved_slots = table.integer("reserved_slots", 0, {0, 1e6});
+  wire::Site& site = place.site = {place.name};
+  const config::Range slots{0, wire::kMostSiteSlots};
+  site.planned_slots = table.number("planned_slots", 0, {wire::kLeastPlannedSlots, slots.high});
+  site.reserved_slots = static_cast<int>(table.integer("reserved_slots", 0, slots));
+  site.max_slots = static_cast<int>(table.integer("max_slots", site.max_slots, slots));
+  if (site.reserved_slots > site.max_slots) table.refuse("max_slots", "is under reserved_slots");
   return place;
 }
 
@@ -84,6 +90,31 @@ void read_places(config::Table root, Scenario& scenario) {
   }
   for (const config::Table table : read_tables(root, "paths", kMaxPaths))
     read_path(table, scenario);
+}
+
+void plan_sites(Scenario& scenario) {
+  std::vector<double> robots(scenario.places.size());
+  std::vector<double> own(scenario.places.size());
+  if (scenario.places.empty()) return;
+  for (NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    const std::vector<NodeIndex> relays = scenario.first_relays(robot);
+    if (!relays.empty()) ++robots[scenario.nodes[relays.front()].place];
+  }
+  double unreserved = 0;
+  for (const Node& node : scenario.nodes) {
+    if (node.role != wire::Role::kServer) continue;
+    (scenario.places[node.place].shares_servers ? unreserved : own[node.place]) +=
+        scenario.servers[node.group].real_slots();
+  }
+  for (const Place& place : scenario.places) unreserved -= place.site.reserved_slots;
+  for (std::size_t place = 0; place < scenario.places.size(); ++place) {
+    double& planned = scenario.places[place].site.planned_slots;
+    if (planned > 0) continue;
+    const double share = robots[place] / std::max<double>(1, scenario.robot_count());
+    planned = kPeakOverMean * share * static_cast<double>(scenario.slot_count()) - own[place];
+    // A site is owed half of its plan, and all that is owed must fit in the pool.
+    planned = std::max(wire::kLeastPlannedSlots, std::min(planned, 2 * share * unreserved));
+  }
 }
 
 std::size_t read_place_of(config::Table& table, const Scenario& scenario) {

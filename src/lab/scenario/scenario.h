@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -211,8 +212,11 @@ struct Scenario {
   // The lowest of the `speed_limit` faults that are in force, or guard::kNoSpeedLimit.
   [[nodiscard]] std::int32_t speed_limit_um_s(NodeIndex robot, Duration time) const;
   // Whose addresses `node` starts with. A relay has all the founders of its place. Another node has
-  // at most three, and at most three of each further place whose relays it may use.
+  // at most three.
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
+  // The sites that a server's key names: if it is shared, each place with relays that it can reach.
+  [[nodiscard]] std::vector<wire::Site> sites_of(
+      NodeIndex server, const std::function<std::string(NodeIndex)>& address_of) const;
 };
 
 // `part` is "3", "0-39" or "25%". A share is rounded to whole nodes, and is at least one.

@@ -19,10 +19,11 @@ class ServerMachine final : public Machine {
     explicit Process(ServerMachine& machine)
         : model(machine.shard_.scenario, machine.index_, machine.random_()),
           recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
-          server(
-              machine.now(),
-              lab::server_options(machine.shard_.scenario, machine.index_, machine.first_relays()),
-              machine.port_, recorded, machine.random_()) {}
+          server(machine.now(),
+                 lab::server_options(
+                     machine.shard_.scenario, machine.index_, machine.first_relays(),
+                     [&](NodeIndex relay) { return machine.shard_.scenario.nodes[relay].name; }),
+                 machine.port_, recorded, machine.random_()) {}
 
     lab::FakeModel model;
     lab::RecordedModel recorded;

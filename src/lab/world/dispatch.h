@@ -38,9 +38,13 @@ inline relay::Options relay_options(const Scenario& scenario, NodeIndex node, st
 }
 
 inline server::Options server_options(const Scenario& scenario, NodeIndex node,
-                                      std::vector<std::string> relays) {
+                                      std::vector<std::string> relays,
+                                      const std::function<std::string(NodeIndex)>& address_of) {
   const ServerGroup& group = scenario.server_group(node);
-  return {scenario.nodes[node].name, std::move(relays), group.slots, group.batch};
+  server::Options options{scenario.nodes[node].name, std::move(relays), group.slots, group.batch};
+  options.sites = scenario.sites_of(node, address_of);
+  if (!options.sites.empty()) options.home = scenario.places[scenario.nodes[node].place].name;
+  return options;
 }
 
 inline records::Plan record_of(const wire::Plan& plan, const std::string& relay, Duration at) {

@@ -28,7 +28,6 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
 bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat) {
   const std::uint32_t epoch = robot.last().epoch();
   const std::uint32_t instruction = robot.last().instruction();
-  if (beat.placing() == wire::Heartbeat::BY_HASH) parts_.mesh.on_node_without_places(now);
   if (!robot.on_heartbeat(now, beat)) return false;
   if (robot.last().has_sign_off()) parts_.fleet.on_sign_off(now, robot);
   if (robot.attached()) {

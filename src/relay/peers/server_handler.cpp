@@ -12,6 +12,7 @@ constexpr float kLevelOfNoNeed = 1e9;
 
 void ServerHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   parts_.pool.add(now, link, peer.name);
+  parts_.pool.find(link)->pool = peer.pool;
   parts_.pool.find(link)->on_carrying = [this, link] { watch_courier(*parts_.pool.find(link)); };
 }
 
@@ -57,7 +58,6 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   if (!parts_.pool.on_offer(now, server, offer)) return;
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
   parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
-  if (!offer.follows_places()) parts_.mesh.on_node_without_places(now);
   if (cleared && server.serving(now)) parts_.fitness.on_server_heard(now, parts_.pool.lenders());
   while (const std::optional<Job> job = server.next_overdue(now)) {
     parts_.delivery.on_overdue(now, server, *job);
@@ -69,7 +69,9 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   wire::Envelope message;
   wire::Need& need = *message.mutable_need();
   parts_.scheduler.describe(server, need);
+  if (need.has_site()) parts_.mesh.add_rest_of_site(*need.mutable_site());
   if (!is_cleared(server)) {
+    need.clear_site();
     need.set_level_with_one_more(kLevelOfNoNeed);
     need.set_level_with_one_less(kLevelOfNoNeed);
   }

@@ -11,10 +11,16 @@
 
 namespace leash::relay {
 
+// All but what is wanted, and the sums over the site. `held` and `own` are of that version, if one
+// is given.
+wire::SiteNeed count_loans(Instant now, const Pool& pool, const std::string& version = {});
+
 class Demand {
  public:
   void weigh(Instant now, const Fleet& fleet);
   void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
+  // The slots that would keep all of its robots driving.
+  [[nodiscard]] double wanted() const { return all_.wanted(); }
   // The slots that fall to the robot, if all that want plans have theirs by weight. It is at least
   // half of those that nobody needs.
   [[nodiscard]] double share_of(const RobotLink& robot, const Pool& pool) const;
@@ -23,9 +29,10 @@ class Demand {
   struct Claim {
     double weight = 0;
     double robots = 0;
-    double slots = 0;  // That keep all of them driving.
+    double slots = 0;  // That keep all of them driving, with some to spare.
 
     void add(const RobotLink& robot);
+    [[nodiscard]] double wanted() const;
     // With `held` slots, when the slot that it would gain or lose is its `nth`.
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };

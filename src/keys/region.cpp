@@ -1,0 +1,74 @@
+#include "keys/region.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/try.h"
+
+namespace leash::io {
+
+Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path,
+                                               const KeyringReader& read) {
+  std::error_code error;
+  if (!is_directory(path, error)) return std::vector<KeyringFile>{{path, TRY(read(path))}};
+  std::set<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    const std::string name = entry.path().filename();
+    if (name.ends_with(".toml") && !name.starts_with('.')) files.insert(entry.path());
+  }
+  if (error) return fail("{}: {}", path.string(), error.message());
+  if (files.empty() || files.size() > wire::kMaxSites) {
+    return fail("{} is a folder, so it must hold the keyrings of 1 to {} sites, each as NAME.toml",
+                path.string(), wire::kMaxSites);
+  }
+  std::vector<KeyringFile> region;
+  std::map<std::string, std::string> by_name;
+  std::map<std::uint32_t, std::string> by_secret;
+  for (const std::filesystem::path& file : files) {
+    region.push_back({file, TRY(read(file))});
+    const Keyring& keyring = region.back().keyring;
+    if (keyring.site.name.empty()) {
+      return fail("{0} names no site; run `leash keys site {0}`", file.string());
+    }
+    if (const auto [first, is_new] = by_name.emplace(keyring.site.name, file); !is_new) {
+      return fail("{} and {} are both the site {}; keep only one in this folder", first->second,
+                  file.string(), keyring.site.name);
+    }
+    for (const std::uint32_t id : secret_ids(keyring)) {
+      if (const auto [first, is_new] = by_secret.emplace(id, file); !is_new) {
+        return fail(
+            "{} and {} have the same secret, so either site could steer the other's robots; make "
+            "each site's keyring with `leash keys init`",
+            first->second, file.string());
+      }
+    }
+  }
+  return region;
+}
+
+void add_pass(NodeKey& key, const Keyring& keyring) {
+  const NodeKey there = derive_key(keyring.secrets.back(), key.claim.identity);
+  key.passes.push_back({keyring.site, there.claim.secret_id, there.key});
+  key.claim.secret_id = key.passes.front().secret_id;
+  key.key = key.passes.front().key;
+}
+
+Result<NodeKey> issue_shared_key(std::span<Keyring* const> keyrings, wire::Identity identity,
+                                 Sharing sharing, std::uint32_t date) {
+  for (Keyring* keyring : keyrings) {
+    const NodeKey next =
+        TRY(issue_key(*keyring, identity.name, identity.role, identity.weight, date));
+    identity.generation = std::max(identity.generation, next.claim.identity.generation);
+  }
+  NodeKey key{{identity}};
+  for (Keyring* keyring : keyrings) {
+    Keyring::Node& node = keyring->nodes.at(identity.name);
+    node.issued = identity.generation;
+    node.sharing = sharing;
+    add_pass(key, *keyring);
+  }
+  return key;
+}
+
+}  // namespace leash::io

@@ -1,0 +1,32 @@
+// A region is a folder that holds one keyring for each site. The sites share no secret, so whoever
+// steals one's relay can be no node of another. A node that several sites share has a key from
+// each.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "keys/keys.h"
+
+namespace leash::io {
+
+struct KeyringFile {
+  std::filesystem::path file;
+  Keyring keyring;
+};
+
+// One keyring, or each *.toml of a region's folder, in order of name.
+using KeyringReader = std::function<Result<Keyring>(const std::filesystem::path&)>;
+Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path,
+                                               const KeyringReader& read);
+
+// Adds the site of that keyring to a key, under its newest secret.
+void add_pass(NodeKey& key, const Keyring& keyring);
+
+// As issue_key(), with one generation for all of these sites.
+Result<NodeKey> issue_shared_key(std::span<Keyring* const> keyrings, wire::Identity identity,
+                                 Sharing sharing, std::uint32_t date = 0);
+
+}  // namespace leash::io

@@ -1,0 +1,121 @@
+#include "server/sharing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <cstdlib>
+
+#include "base/time.h"
+
+namespace leash::server {
+namespace {
+
+double KN(const char* n, double d) {
+  const char* v = std::getenv(n);
+  return v ? std::atof(v) : d;
+}
+// A round trip shortens each lease, so that a robot needs more calls.
+const double kWorthLostPerS = KN("FAR", 5);
+constexpr double kLeastWorth = 0.3;
+// A relay cannot fill its slots wholly, and the fewer it has, the more that matters.
+const double kSlotsLostToGaps = KN("GAPS", 0.7);
+const double kWantedWithRoom = KN("ROOM", 1.25);
+// Wants waver, and each move costs the holder a few jolts.
+const double kLevelsAlike = KN("ALIKE", 0.05);
+// Of the slots that should move, the share that does in one round of offers.
+const double kMovedInARound = KN("GAIN", 0.5);
+// A site that is owed a slot keeps it for about 3.5 s, which is enough to drive a few metres.
+constexpr double kLeastTurn = 0.3;
+// A slot that nobody else is owed should be found first, if there is one.
+const double kTurnsComeLast = KN("TURNS", 0.25);
+// Until the robots of a relay that has gone are at its standby, that relay seems to want nothing.
+constexpr Duration kTakeoverTakes = 700ms;
+constexpr int kMostSlotsWeighed = 256;
+
+double planned(const wire::Site& site) {
+  return std::max<double>(site.planned_slots, site.reserved_slots);
+}
+
+// Any relay may send any number.
+double sane(float slots) { return slots > 0 ? std::min<double>(slots, wire::kMostSiteSlots) : 0; }
+
+// How much a relay needs one more slot.
+struct Plea {
+  enum class Kind : std::uint8_t { kOwed, kShort, kAmple, kNone };
+
+  Kind kind = Kind::kNone;
+  double level = 0;  // The lower, the needier.
+
+  [[nodiscard]] bool beats(const Plea& other) const {
+    if (kind != other.kind) return kind < other.kind;
+    return kind != Kind::kOwed && level < other.level - kLevelsAlike * std::max(1.0, other.level);
+  }
+};
+
+// If it had so many `more` of this server's slots than it has.
+Plea plea_of(const Borrower& relay, int more) {
+  const wire::SiteNeed& need = relay.need.site();
+  const double wanted = sane(need.wanted());
+  const std::int64_t borrowed = std::int64_t{need.site_borrowed()} + more;
+  if (wanted == 0 || borrowed >= relay.site->max_slots) return {};
+  const double worth = worth_to(relay);
+  const double held = sane(need.held()) + more * worth;
+  const double part = wanted / std::max(wanted, sane(need.site_wanted()));
+  const double claim = std::min(wanted, sane(need.own()) + part * planned(*relay.site));
+  const double level = (held - kSlotsLostToGaps) / claim / worth;
+  if (held - kSlotsLostToGaps >= kWantedWithRoom * wanted) return {Plea::Kind::kAmple, level};
+  const bool owed =
+      borrowed < relay.site->reserved_slots || 2 * held < std::max(claim, kLeastWorth);
+  return {owed ? Plea::Kind::kOwed : Plea::Kind::kShort, level};
+}
+
+// The share of so many `slots` for which it `holds`, counted up to the first for which it does not.
+double share_for_which(std::uint32_t slots, const auto& holds) {
+  const int most = static_cast<int>(std::clamp<std::uint32_t>(slots, 1, kMostSlotsWeighed));
+  int count = 0;
+  while (count < most && holds(count)) ++count;
+  return count / std::max<double>(slots, 1);
+}
+
+bool has_had_its_turn(const LinkedSite& holder, const LinkedSite& asker) {
+  return asker.lately_lent / planned(asker) < (holder.lately_lent - kLeastTurn) / planned(holder);
+}
+
+}  // namespace
+
+double worth_to(const Borrower& relay) {
+  return std::max(kLeastWorth, 1 - kWorthLostPerS * to_seconds(relay.round_trip));
+}
+
+// Every server that hears the two draws at once. So the chance is what the asker should gain of the
+// slots that it could be given, or what the holder should lose of its own, whichever is less.
+double chance_between_sites(Instant now, const Borrower* holder, const Borrower& asker) {
+  if (!asker.can_borrow(now) || !asker.knows_its_loan()) return 0;
+  const auto gained_while = [&](const auto& holds) {
+    return kMovedInARound * share_for_which(asker.need.site().elsewhere(),
+                                            [&](int more) { return holds(plea_of(asker, more)); });
+  };
+  if (holder == nullptr) return gained_while([](const Plea& plea) { return plea.beats({}); });
+
+  const auto is_owed = [](const Plea& plea) { return plea.kind == Plea::Kind::kOwed; };
+  const double by_turns =
+      has_had_its_turn(*holder->site, *asker.site) ? kTurnsComeLast * gained_while(is_owed) : 0;
+  if (!holder->knows_its_loan() || now - kTakeoverTakes < holder->site->bereaved) return by_turns;
+
+  const Plea asked = plea_of(asker, 0);
+  const Plea kept = plea_of(*holder, -1);
+  const double gained = gained_while([&](const Plea& plea) { return plea.beats(kept); });
+  const double lost = share_for_which(holder->need.site().borrowed(), [&](int fewer) {
+    return asked.beats(plea_of(*holder, -1 - fewer));
+  });
+  return std::max(by_turns, std::min(gained, kMovedInARound * lost));
+}
+
+// A holder sends four Needs in each round.
+double chance_of_recall(const Borrower& holder) {
+  const double borrowed = holder.need.site().site_borrowed();
+  if (!holder.knows_its_loan() || borrowed <= holder.site->max_slots) return 0;
+  return kMovedInARound / 2 * (1 - holder.site->max_slots / borrowed);
+}
+
+}  // namespace leash::server
