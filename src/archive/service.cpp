@@ -13,6 +13,7 @@
 #include "base/try.h"
 #include "host/common_config.h"
 #include "io/disk/posix_disk.h"
+#include "keys/key_files.h"
 
 namespace leash::archive {
 namespace {
@@ -36,6 +37,7 @@ struct Connection {
 
   retention::TlsChannel channel;
   io::Claim claim;
+  std::filesystem::path folder;
   bool proven = false;
   bool closed = false;
   std::unique_ptr<io::Disk> disk;
@@ -52,8 +54,16 @@ ServiceConfig read_service_config(config::Table root) {
   config.is_pretend = host::read_is_pretend(root);
   config.listen = host::read_address(root, "listen", config.listen);
   config.keyring_file = root.path("keyring");
-  config.keyring = host::read_keyring(root);
-  config.relays = host::read_relays(root);
+  if (std::error_code no_such; is_directory(config.keyring_file, no_such)) {
+    const auto region = io::read_keyrings(config.keyring_file, io::read_keyring_to_start);
+    if (!region) root.refuse("keyring", region.error().message);
+    if (root.has("relays"))
+      root.refuse("relays", "each site's keyring names its own; remove this line");
+    config.region = region.value_or(config.region);
+  } else {
+    config.keyring = host::read_keyring(root);
+    config.relays = host::read_relays(root);
+  }
   const double gb = static_cast<double>(config.bytes_per_robot_day) / 1e9;
   config.bytes_per_robot_day =
       static_cast<std::uint64_t>(1e9 * root.number("max_gb_per_robot_day", gb, {1, 1e6}));
@@ -81,6 +91,7 @@ class Service::Sessions {
   }
 
   void set_keyring(io::Keyring keyring) { config_.keyring = std::move(keyring); }
+  void set_region(io::Region region) { config_.region = std::move(region); }
 
  private:
   using Handle = std::list<Connection>::iterator;
@@ -112,13 +123,21 @@ class Service::Sessions {
 
   [[nodiscard]] Result<io::Secret> key_for(const io::Claim& claim) const {
     if (claim.identity.role != wire::Role::kRobot) return fail("its key is not a robot's");
-    return io::derive_key(TRY(io::admit(config_.keyring, claim)), claim.identity).key;
+    return io::derive_key(TRY(io::admit(keyring_for(claim), claim)), claim.identity).key;
+  }
+
+  [[nodiscard]] const io::Keyring& keyring_for(const io::Claim& claim) const {
+    const io::Keyring* of_site = io::find_site(config_.region, claim);
+    return of_site != nullptr ? *of_site : config_.keyring;
   }
 
   void welcome(Handle session) {
     const std::string& name = session->claim.identity.name;
+    // A site's keyring can make a key of any name, so each site has a folder of its own.
+    const std::string site = config_.region.empty() ? "" : keyring_for(session->claim).site.name;
+    session->folder = config_.folder / site / folder_name(name);
     for (Connection& earlier : sessions_) {
-      if (earlier.proven && earlier.claim.identity.name == name) earlier.close();
+      if (earlier.proven && earlier.folder == session->folder) earlier.close();
     }
     session->proven = true;
     listen_to(session);
@@ -156,7 +175,7 @@ class Service::Sessions {
       day_ends_ = loop_.clock().now() + 24h;
       taken_today_.clear();
     }
-    std::uint64_t& taken = taken_today_[claim.identity.name];
+    std::uint64_t& taken = taken_today_[keyring_for(claim).site.name + " " + claim.identity.name];
     taken += request.offer().sha256().empty() ? request.piece().size() : kBytesPerOffer;
     if (request.offer().has_part()) taken += kBytesPerOffer + request.offer().part().bytes().size();
     if (taken > config_.bytes_per_robot_day) return fail("it has sent max_gb_per_robot_day");
@@ -167,7 +186,7 @@ class Service::Sessions {
   Result<Reply::Kind> take(Connection& session, const Request& request) {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
-    const std::filesystem::path folder = config_.folder / folder_name(name);
+    const std::filesystem::path& folder = session.folder;
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
     const bool only_asks =
         request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();
@@ -215,5 +234,6 @@ Service::~Service() = default;
 
 Result<std::uint16_t> Service::start() { return sessions_->start(); }
 void Service::set_keyring(io::Keyring keyring) { sessions_->set_keyring(std::move(keyring)); }
+void Service::set_region(io::Region region) { sessions_->set_region(std::move(region)); }
 
 }  // namespace leash::archive

@@ -11,7 +11,7 @@
 #include "config/document.h"
 #include "io/loop.h"
 #include "io/warnings.h"
-#include "keys/keys.h"
+#include "keys/region.h"
 
 namespace leash::archive {
 
@@ -24,6 +24,7 @@ struct ServiceConfig {
   std::vector<std::string> relays;
   // More than a robot sends at its default rate, and a bound on what a stolen key can.
   std::uint64_t bytes_per_robot_day = 8'000'000'000;
+  io::Region region;  // In place of `keyring` and `relays`, if the file is a folder of keyrings.
 };
 
 // Also reads the keyring.
@@ -42,6 +43,7 @@ class Service {
   Result<std::uint16_t> start();
   // A robot that it refuses is cut off at its next request.
   void set_keyring(io::Keyring keyring);
+  void set_region(io::Region region);
 
  private:
   class Sessions;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/try.h"
+#include "host/common_config.h"
 #include "host/entropy.h"
 #include "io/net/list_transfer.h"
 
@@ -63,6 +64,32 @@ void Voucher::on_timer(Instant now) {
     for (const std::string& relay : relays_) links_.push_back(network_.dial(relay));
   }
   next_timer_ = now + kKnockPeriod;
+}
+
+Result<> SiteVouchers::set_region(io::Region region) {
+  region_ = std::move(region);
+  for (auto& [name, site] : sites_) site.voucher->set_relays({});
+  for (const auto& [file, keyring] : region_) {
+    if (const auto known = sites_.find(keyring.site.name); known != sites_.end()) {
+      known->second.voucher->set_keyring(keyring);
+      known->second.voucher->set_relays(keyring.site.relays);
+    }
+  }
+  for (const auto& [file, keyring] : region_) {
+    if (sites_.contains(keyring.site.name)) continue;
+    Site site{TRY(io::open_udp(loop_, host::kAnyPort))};
+    site.voucher =
+        std::make_unique<Voucher>(loop_, *site.socket, keyring.site.relays, keyring, warn_);
+    sites_.emplace(keyring.site.name, std::move(site));
+  }
+  return {};
+}
+
+Result<> SiteVouchers::vouch_for(const io::Claim& claim) const {
+  const io::Keyring* keyring = io::find_site(region_, claim);
+  const auto site = keyring == nullptr ? sites_.end() : sites_.find(keyring->site.name);
+  if (site == sites_.end()) return fail("the archive has no keyring of its site");
+  return site->second.voucher->vouch_for(claim);
 }
 
 }  // namespace leash::archive

@@ -142,7 +142,7 @@ Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
 }
 
 // One keyring, or those of a region's folder.
-using Keyrings = std::vector<io::KeyringFile>;
+using Keyrings = io::Region;
 
 // Its entry in the keyring that knows its newest key. Null if it has none.
 const io::Keyring::Node* newest_entry(const Keyrings& keyrings, const std::string& name) {

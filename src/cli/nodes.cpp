@@ -7,6 +7,7 @@
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
+#include "keys/key_files.h"
 #include "keys/key_note.h"
 #include "models/models.h"
 #include "ops/endpoints.h"
@@ -44,6 +45,7 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
       options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
       io::count_nodes(config.keyring), io::digest(config.keyring));
+  if (!config.keyring.site.name.empty()) fmt::print("  its site is {}\n", config.keyring.site.name);
   return Exit::kWell;
 }
 
@@ -60,9 +62,10 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   const auto set_key = [&](const io::NodeKey& key) {
     loop.post([&server, key] { server.set_key(key); });
   };
-  const host::Signals signals(
+  host::Signals signals(
       loop, [&] { server.drain(); },
       [&] { return host::reread_key(config.membership, server.proven_generation()).map(set_key); });
+  if (!config.membership.key.claim.replica.empty()) signals.watch(config.membership.key_file);
   host::inform(fmt::format("server {} started", config.options.name));
   loop.run();
   return Exit::kWell;
@@ -73,8 +76,42 @@ Result<Exit> check_model(const host::ServerConfig& config) {
   return Exit::kWell;
 }
 
+Result<Exit> serve_archive(io::Loop& loop, archive::Service& service,
+                           const archive::ServiceConfig& config) {
+  const std::uint16_t port = TRY(service.start());
+  host::inform(
+      fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> run_archive_of_region(const archive::ServiceConfig& config) {
+  io::Loop loop;
+  archive::SiteVouchers vouchers(loop, host::warn);
+  TRY(vouchers.set_region(config.region));
+  archive::Service service(
+      loop, config, [&](const io::Claim& claim) { return vouchers.vouch_for(claim); }, host::warn);
+  io::Region in_use = config.region;
+  const auto reread = [&](const std::filesystem::path& file) {
+    const auto old = std::ranges::find(in_use, file, &io::KeyringFile::file);
+    return io::read_keyring(file, host::warn, old == in_use.end() ? io::Keyring{} : old->keyring);
+  };
+  const auto reload = [&]() -> Result<> {
+    in_use = TRY(io::read_keyrings(config.keyring_file, reread));
+    loop.post([&, region = std::make_shared<io::Region>(in_use)] {
+      if (const Result<> set = vouchers.set_region(*region); !set) host::warn(set.error().message);
+      service.set_region(std::move(*region));
+    });
+    return {};
+  };
+  const host::Signals signals(
+      loop, [&] { loop.stop(); }, reload);
+  return serve_archive(loop, service, config);
+}
+
 Result<Exit> run_archive(const archive::ServiceConfig& config) {
   TRY(host::check_folder(config.folder, config.is_pretend));
+  if (!config.region.empty()) return run_archive_of_region(config);
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   archive::Voucher voucher(loop, *socket, config.relays, config.keyring, host::warn);
@@ -86,21 +123,23 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
         voucher.set_keyring(keyring);
         service.set_keyring(std::move(keyring));
       }));
-  const std::uint16_t port = TRY(service.start());
-  host::inform(
-      fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
-  loop.run();
-  return Exit::kWell;
+  return serve_archive(loop, service, config);
 }
 
 Result<Exit> show_archive(const archive::ServiceConfig& config) {
   TRY(host::check_folder(config.folder, config.is_pretend));
-  fmt::print(
-      "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
-      "  asks [{}] which keys are withdrawn\n"
-      "  its keyring names {} nodes, and has the digest {}\n",
-      config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
-      fmt::join(config.relays, ", "), io::count_nodes(config.keyring), io::digest(config.keyring));
+  fmt::print("archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n",
+             config.folder.string(), config.listen,
+             static_cast<double>(config.bytes_per_robot_day) / 1e9);
+  const auto show = [](const io::Keyring& keyring, const std::vector<std::string>& relays) {
+    fmt::print(
+        "  asks [{}] which keys are withdrawn\n"
+        "  its keyring{}{} names {} nodes, and has the digest {}\n",
+        fmt::join(relays, ", "), keyring.site.name.empty() ? "" : " for ", keyring.site.name,
+        io::count_nodes(keyring), io::digest(keyring));
+  };
+  if (config.region.empty()) show(config.keyring, config.relays);
+  for (const auto& [file, keyring] : config.region) show(keyring, keyring.site.relays);
   return Exit::kWell;
 }
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "io/net/address.h"
+#include "ops/region.h"
 #include "ops/status.h"
 
 namespace leash::cli {
@@ -32,9 +32,10 @@ Result<Exit> status(const Flags& flags) {
 void add_relays(CLI::App& command, ops::Relays& relays) {
   command
       .add_option("RELAY", relays.addresses,
-                  "HOST:PORT where a relay serves HTTP; one is enough to find the others")
+                  "HOST:PORT where a relay serves HTTP; one is enough to find the others of its "
+                  "site. In a region, give SITE=HOST:PORT for each site")
       ->check([](const std::string& address) {
-        const auto split = io::split_address(address);
+        const auto split = ops::check_watched_address(address);
         return split ? "" : split.error().message;
       })
       ->capture_default_str();

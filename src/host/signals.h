@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <filesystem>
 #include <functional>
 #include <utility>
 
@@ -25,11 +26,34 @@ class Signals {
     mask_reloads(SIG_UNBLOCK);
   }
 
+  // From now on a change to that file counts as a SIGHUP. A container gets no signal when a mounted
+  // secret is renewed.
+  void watch(std::filesystem::path file) {
+    watched_ = std::move(file);
+    has_changed();
+    looking_.set(loop_.clock().now() + kLookPeriod);
+  }
+
   // Call it before the config is read. A SIGHUP then waits for a Signals, where it would end the
   // process.
   static void defer_reloads() { mask_reloads(SIG_BLOCK); }
 
  private:
+  static constexpr Duration kLookPeriod = 2s;
+
+  bool has_changed() {
+    std::error_code absent;
+    const auto written = std::filesystem::last_write_time(watched_, absent);
+    return std::exchange(written_, written) != written;
+  }
+
+  void look() {
+    reader_.offer([this] {
+      if (has_changed()) reload();
+    });
+    looking_.set(loop_.clock().now() + kLookPeriod);
+  }
+
   static void mask_reloads(int how) {
     sigset_t hang_up;
     sigemptyset(&hang_up);
@@ -45,6 +69,9 @@ class Signals {
 
   io::Loop& loop_;
   const std::function<Result<>()> reload_keys_;
+  std::filesystem::path watched_;
+  std::filesystem::file_time_type written_;
+  io::Timer looking_{loop_, [this] { look(); }};
   Outlet reader_{{}, "leash-keys"};
 };
 

@@ -111,13 +111,16 @@ Result<> check_replica(const Claim& claim) {
   return fail("only a key of --role pool has replicas");
 }
 
-Result<> check_site(const wire::Site& site) {
-  // It names files and folders too.
+Result<> check_site_name(std::string_view name) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
-  if (site.name.empty() || site.name.size() > kMaxSiteNameBytes ||
-      !std::ranges::all_of(site.name, plain)) {
-    return fail("a site's name must be 1 to {} of A-Z, a-z, 0-9, _ and -", kMaxSiteNameBytes);
+  if (!name.empty() && name.size() <= kMaxSiteNameBytes && std::ranges::all_of(name, plain)) {
+    return {};
   }
+  return fail("a site's name must be 1 to {} of A-Z, a-z, 0-9, _ and -", kMaxSiteNameBytes);
+}
+
+Result<> check_site(const wire::Site& site) {
+  TRY(check_site_name(site.name));
   const auto is_word = [](const std::string& address) { return check_name(address).has_value(); };
   if (site.relays.empty() || site.relays.size() > kMaxSiteRelays ||
       !std::ranges::all_of(site.relays, is_word)) {

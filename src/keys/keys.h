@@ -87,6 +87,8 @@ inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
 Result<> check_name(std::string_view name);
 Result<> check_identity(const wire::Identity& identity);
 Result<> check_replica(const Claim& claim);
+// It names files and folders too.
+Result<> check_site_name(std::string_view name);
 Result<> check_site(const wire::Site& site);
 
 // `identity` must pass check_identity().

@@ -8,10 +8,9 @@
 
 namespace leash::io {
 
-Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path,
-                                               const KeyringReader& read) {
+Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringReader& read) {
   std::error_code error;
-  if (!is_directory(path, error)) return std::vector<KeyringFile>{{path, TRY(read(path))}};
+  if (!is_directory(path, error)) return Region{{path, TRY(read(path))}};
   std::set<std::filesystem::path> files;
   for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
     const std::string name = entry.path().filename();
@@ -22,7 +21,7 @@ Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path
     return fail("{} is a folder, so it must hold the keyrings of 1 to {} sites, each as NAME.toml",
                 path.string(), wire::kMaxSites);
   }
-  std::vector<KeyringFile> region;
+  Region region;
   std::map<std::string, std::string> by_name;
   std::map<std::uint32_t, std::string> by_secret;
   for (const std::filesystem::path& file : files) {
@@ -45,6 +44,13 @@ Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path
     }
   }
   return region;
+}
+
+const Keyring* find_site(const Region& region, const Claim& claim) {
+  for (const auto& [file, keyring] : region) {
+    if (std::ranges::count(keyring.secrets, claim.secret_id, secret_id) > 0) return &keyring;
+  }
+  return nullptr;
 }
 
 void add_pass(NodeKey& key, const Keyring& keyring) {

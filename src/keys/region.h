@@ -17,10 +17,14 @@ struct KeyringFile {
   Keyring keyring;
 };
 
+using Region = std::vector<KeyringFile>;
+
 // One keyring, or each *.toml of a region's folder, in order of name.
 using KeyringReader = std::function<Result<Keyring>(const std::filesystem::path&)>;
-Result<std::vector<KeyringFile>> read_keyrings(const std::filesystem::path& path,
-                                               const KeyringReader& read);
+Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringReader& read);
+
+// The one with the secret that the claim names. Null if there is none.
+const Keyring* find_site(const Region& region, const Claim& claim);
 
 // Adds the site of that keyring to a key, under its newest secret.
 void add_pass(NodeKey& key, const Keyring& keyring);

@@ -87,10 +87,14 @@ struct Output {
 };
 
 struct Config {
+  // It reads the file each time, since keys are renewed while a server runs. Empty: none.
+  [[nodiscard]] std::string api_key() const;
+
   Url url;
-  std::string api_key;
-  std::string ca_file;  // Empty: the system's authorities.
-  std::string version;  // Names a model that reports no version, or only a small number.
+  std::string api_key_file;
+  std::string first_api_key;  // For while that file holds none.
+  std::string ca_file;        // Empty: the system's authorities.
+  std::string version;        // Names a model that reports no version, or only a small number.
   // What the replies may lack. It lets a model serve that nobody can change. It is empty by default
   // because the server must then infer whose answer it got, and robots drove up to 1,629 ticks on
   // others' plans in tests. Set only what `--check` asks for (journal/model-identity.md).

@@ -207,8 +207,7 @@ Output read_output(config::Table table) {
   return output;
 }
 
-std::string read_api_key(config::Table model) {
-  const std::filesystem::path file = model.path("api_key_file");
+Result<std::string> read_api_key(const std::string& file) {
   if (file.empty()) return "";
   constexpr int kMaxBytes = 8192;
   std::string key;
@@ -223,20 +222,24 @@ std::string read_api_key(config::Table model) {
   }
   const auto is_visible = [](char letter) { return letter > ' ' && letter <= '~'; };
   if (key.empty() || !more.empty() || !std::ranges::all_of(key, is_visible)) {
-    model.refuse("api_key_file",
-                 fmt::format("{} must be a readable file that holds only the key", file.string()));
+    return fail("{} must be a readable file that holds only the key", file);
   }
   return key;
 }
 
 }  // namespace
 
+std::string Config::api_key() const { return read_api_key(api_key_file).value_or(first_api_key); }
+
 Config read_config(config::Table model) {
   model.require("url", R"("ws://127.0.0.1:8000")");
   const Result<Url> url = parse_url(model.text("url"));
   if (!url && model.has("url")) model.refuse("url", url.error().message);
   Config config{.url = url.value_or(Url{})};
-  config.api_key = read_api_key(model);
+  config.api_key_file = model.path("api_key_file");
+  const Result<std::string> api_key = read_api_key(config.api_key_file);
+  if (!api_key) model.refuse("api_key_file", api_key.error().message);
+  config.first_api_key = api_key.value_or("");
   config.ca_file = model.path("ca_file");
   if (!config.ca_file.empty() && !config.url.tls) {
     model.refuse("ca_file", "it needs a url that starts with wss or https");

@@ -173,6 +173,37 @@ Json pool_json(const ShortPool& pool, const std::optional<Slowdown>& slowdown) {
           {"longest_waits", std::move(waits)}};
 }
 
+Json pools_json(const auto& pools) {
+  Json list = Json::array();
+  for (const auto& [name, pool] : pools) {
+    list.push_back({{"name", name},
+                    {"servers", pool.servers},
+                    {"slots", pool.slots},
+                    {"lent_slots", pool.lent},
+                    {"busy_slots", pool.busy},
+                    {"lost_slots", pool.lost}});
+  }
+  return list;
+}
+
+Json json_of(const SiteSums& site) {
+  const bool seen = !site.fleet->relays.empty();
+  const bool named = !site.terms.name().empty();
+  return {{"name", site.name},
+          {"verdict", json_of(site.findings.front())},
+          {"robots", only_if(seen, site.fleet->robots)},
+          {"metres_per_s", or_null(site.fleet->figures.metres_per_s)},
+          {"fresh_share", or_null(site.fleet->figures.fresh_share)},
+          {"wait_max_s", or_null(site.fleet->figures.wait_max_s)},
+          {"own_slots", only_if(seen, site.own_slots)},
+          {"borrowed_slots", only_if(seen, site.borrowed_slots)},
+          {"slots_wanted", only_if(seen, rounded(site.slots_wanted, 10))},
+          {"planned_slots", only_if(named, rounded(site.terms.planned_slots(), 10))},
+          {"reserved_slots", only_if(named, site.terms.reserved_slots())},
+          {"line", Line::kStates[site.line.state]},
+          {"round_trip_s", or_null(site.line.round_trip_s)}};
+}
+
 bool has_place(const RobotState& robot) {
   return robot.has_telemetry() && std::isfinite(robot.telemetry().x_m() + robot.telemetry().y_m());
 }
@@ -208,9 +239,18 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
+  status["pools"] = pools_json(fleet.pools);
   status["builds"] = builds_json(fleet);
   status["refusals"] = refusals_by_reason(refusals);
   return status;
+}
+
+Json region_json(const Region& region) {
+  Json json = {{"verdict", json_of(region.findings().front())}};
+  for (const Finding& finding : region.findings()) json["findings"].push_back(json_of(finding));
+  for (const SiteSums& site : region.sites()) json["sites"].push_back(json_of(site));
+  json["pools"] = pools_json(region.pools());
+  return json;
 }
 
 Json troubles_json(const Overview& fleet, std::size_t most) {

@@ -5,13 +5,14 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
-#include "ops/monitor.h"
+#include "ops/region.h"
 
 namespace leash::ops {
 
 using Json = nlohmann::ordered_json;
 
 Json status_json(const Overview& fleet, const std::vector<Finding>& findings);
+Json region_json(const Region& region);
 inline constexpr std::size_t kAll = std::numeric_limits<std::size_t>::max();
 // Worst first.
 Json troubles_json(const Overview& fleet, std::size_t most = kAll);

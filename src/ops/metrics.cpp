@@ -27,7 +27,8 @@ class Exposition {
   }
 
   // A name that ends in _total is a counter. Any other is a gauge. Values with equal labels add up.
-  void add(const std::string& name, std::string_view help, auto value, const Labels& labels = {}) {
+  void add(const std::string& name, std::string_view help, auto value, Labels labels = {}) {
+    if (!site.empty()) labels.push_back({"site", site});
     using enum prometheus::MetricType;
     auto& series = family(name, help, name.ends_with("_total") ? Counter : Gauge).metric;
     const auto [place, added] = places_.try_emplace({name, labels}, series.size());
@@ -52,6 +53,8 @@ class Exposition {
     std::ranges::sort(families_, {}, &prometheus::MetricFamily::name);
     return prometheus::TextSerializer().Serialize(families_);
   }
+
+  std::string site;  // If set, it labels all that is added.
 
  private:
   prometheus::MetricFamily& family(std::string name, std::string_view help,
@@ -162,6 +165,75 @@ void add_models(Exposition& metrics, const relay::View& view) {
   metrics.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
 }
 
+void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Finding>& findings) {
+  for (const std::string_view level : kLevels) {
+    metrics.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
+                level == name_of(findings.front().level), {{"level", std::string(level)}});
+  }
+  for (const Finding& finding : findings) {
+    metrics.add(
+        "fleet_finding", "1 for each present cause.", 1,
+        {{"cause", std::string(finding.cause)}, {"level", std::string(name_of(finding.level))}});
+  }
+  for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
+    metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
+                {{"state", word_for(kRobotStates, i)}});
+  }
+  if (const std::optional<double> slowest_s = fleet.figures.slowest_stop_s) {
+    metrics.add("fleet_slowest_stop_seconds",
+                "Of those that odometry timed since the robots' boots.", *slowest_s);
+  }
+  std::size_t wanted = fleet.short_pool ? fleet.short_pool->servers_wanted : 0;
+  // How many more it takes is not known until one has been timed.
+  const auto is_short = std::ranges::any_of(fleet.states.relays(), &RelayState::short_of_slots);
+  if (is_short && !fleet.short_pool) wanted = 1;
+  if (wanted > 0) {
+    metrics.add("fleet_servers_wanted",
+                "About how many would carry the fleet, if the pool is short. 1 if none is well.",
+                wanted);
+  }
+  for (const ServerState* server : fleet.servers) {
+    metrics.add("fleet_servers", "Servers, each once.", 1, labels_of(*server, health_of(*server)));
+  }
+  // With no relay in sight it is not known, and a 0 would have an autoscaler take the pool away.
+  if (fleet.relays.empty()) return;
+  for (const auto& [version, slots] : slots_wanted(fleet.states)) {
+    metrics.add("fleet_slots_wanted", "The slots that would carry the robots, with some to spare.",
+                slots.all, {{"model_version", version}});
+    metrics.add("fleet_elastic_slots_wanted", "Those of them that pools' replicas must provide.",
+                slots.elastic, {{"model_version", version}});
+  }
+}
+
+void add_pools(Exposition& metrics, const auto& pools) {
+  for (const auto& [name, pool] : pools) {
+    const Exposition::Labels labels{{"pool", name}};
+    metrics.add("pool_servers", "The pool's servers that are heard.", pool.servers, labels);
+    metrics.add("pool_slots", "Their slots.", pool.slots, labels);
+    metrics.add("pool_busy_slots", "Those of them that are at work.", pool.busy, labels);
+    metrics.add("pool_lost_slots", "Of replicas that fell silent, and have not been replaced.",
+                pool.lost, labels);
+  }
+}
+
+void add_site(Exposition& metrics, const SiteSums& site) {
+  for (const std::string_view state : Line::kStates) {
+    metrics.add("site_line", "1 for the state of the site's line, and 0 for the others.",
+                state == Line::kStates[site.line.state], {{"state", std::string(state)}});
+  }
+  if (site.fleet->relays.empty()) return;
+  metrics.add("site_own_slots", "Slots on the site's own servers.", site.own_slots);
+  metrics.add("site_borrowed_slots", "Slots that shared servers lend it.", site.borrowed_slots);
+  if (const std::optional<double> share = site.fleet->figures.fresh_share) {
+    metrics.add("site_fresh_ratio", "Of the time that its robots want to move, what plans drive.",
+                *share);
+  }
+  if (site.line.round_trip_s) {
+    metrics.add("site_round_trip_seconds", "To its nearer shared servers.",
+                *site.line.round_trip_s);
+  }
+}
+
 }  // namespace
 
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
@@ -234,34 +306,18 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
 
 std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& findings) {
   Exposition metrics;
-  for (const std::string_view level : kLevels) {
-    metrics.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
-                level == name_of(findings.front().level), {{"level", std::string(level)}});
-  }
-  for (const Finding& finding : findings) {
-    metrics.add(
-        "fleet_finding", "1 for each present cause.", 1,
-        {{"cause", std::string(finding.cause)}, {"level", std::string(name_of(finding.level))}});
-  }
-  for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
-    metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
-                {{"state", word_for(kRobotStates, i)}});
-  }
-  if (const std::optional<double> slowest_s = fleet.figures.slowest_stop_s) {
-    metrics.add("fleet_slowest_stop_seconds",
-                "Of those that odometry timed since the robots' boots.", *slowest_s);
-  }
-  std::size_t wanted = fleet.short_pool ? fleet.short_pool->servers_wanted : 0;
-  // How many more it takes is not known until one has been timed.
-  const auto is_short = std::ranges::any_of(fleet.states.relays(), &RelayState::short_of_slots);
-  if (is_short && !fleet.short_pool) wanted = 1;
-  if (wanted > 0) {
-    metrics.add("fleet_servers_wanted",
-                "About how many would carry the fleet, if the pool is short. 1 if none is well.",
-                wanted);
-  }
-  for (const ServerState* server : fleet.servers) {
-    metrics.add("fleet_servers", "Servers, each once.", 1, labels_of(*server, health_of(*server)));
+  add_fleet(metrics, fleet, findings);
+  add_pools(metrics, fleet.pools);
+  return metrics.text();
+}
+
+std::string region_metrics(const Region& region) {
+  Exposition metrics;
+  add_pools(metrics, region.pools());
+  for (const SiteSums& site : region.sites()) {
+    metrics.site = site.name;
+    add_fleet(metrics, *site.fleet, site.findings);
+    add_site(metrics, site);
   }
   return metrics.text();
 }

@@ -8,7 +8,7 @@
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "ops/odometer.h"
-#include "ops/verdict.h"
+#include "ops/region.h"
 
 namespace leash::ops {
 
@@ -20,5 +20,7 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
 std::string server_metrics(const host::ServerHost::Snapshot& snapshot);
 // A watcher's.
 std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& findings);
+// Each site has those of fleet_metrics(), with its name as a label.
+std::string region_metrics(const Region& region);
 
 }  // namespace leash::ops

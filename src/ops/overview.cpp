@@ -159,12 +159,18 @@ Overview::Overview(const States& round, const Registry& all)
                           relay.up_ms() > kRelayFoundMs && !relay.just_woke()});
   }
 
+  std::vector<const ServerState*> remembered;
   // A server leaves a relay without a word.
   const bool may_be_elsewhere = !unseen.empty() && up > kRelaysOfAServer;
   for (const auto& [name, server] : registry.servers()) {
     const bool unheard = health_of(server.state) == kServerUnheard;
-    if (!server.state.leaving() && !(unheard && may_be_elsewhere)) servers.push_back(&server.state);
+    if (server.state.leaving() || (unheard && may_be_elsewhere)) continue;
+    remembered.push_back(&server.state);
+    if (!unheard || server.state.pool().empty()) servers.push_back(&server.state);
   }
+  pools = pools_of(remembered);
+  add_loans(states, pools);
+  line = line_to(remembered, states);
   slowdown = slowdown_of(servers);
   const auto is_well = [](const ServerState* server) { return health_of(*server) == 0; };
   if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots) &&

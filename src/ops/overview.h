@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ops/names.h"
+#include "ops/pools.h"
 #include "ops/registry.h"
 #include "ops/trouble.h"
 
@@ -64,7 +65,7 @@ struct Overview {
   const Registry& registry;
   std::set<std::string_view> unseen;
   std::vector<Relay> relays;
-  std::vector<const ServerState*> servers;  // Without those that have drained.
+  std::vector<const ServerState*> servers;  // Without those that drained, or silent replicas.
   std::optional<Versions> served;           // Absent if a relay that is unseen may have more.
   std::vector<Trouble> troubles;            // Each robot's worst, worst first.
   std::vector<Trouble> lesser_troubles;
@@ -72,6 +73,8 @@ struct Overview {
   std::size_t robots = 0;  // Without those that have signed off.
   std::size_t robots_with_tasks = 0;
   Figures figures;
+  std::map<std::string, PoolSums> pools;
+  Line line;
   std::optional<ShortPool> short_pool;
   std::optional<Slowdown> slowdown;  // Only if that is half of them.
 };

@@ -19,7 +19,7 @@ std::string_view address_of(const RelayState& relay) {
   return own == relay.directory().end() ? "" : std::string_view(own->address());
 }
 
-// One relay may answer at two addresses, and two may have one name. Release 0.3.0 gives no boot.
+// One relay may answer at two addresses, and two may have one name.
 bool same_process(const RelayState& a, const RelayState& b) {
   return a.name() == b.name() && a.boot() == b.boot() && address_of(a) == address_of(b);
 }
@@ -73,8 +73,9 @@ Poll Poller::ask() {
 }
 
 void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
-  const auto replies = get_every(addresses, "/state", kPatience,
-                                 has_asked_ ? kLookupPatience : kFirstLookupPatience);
+  const auto replies =
+      get_every(addresses, given_.site.empty() ? "/state" : "/state?" + given_.site, kPatience,
+                has_asked_ ? kLookupPatience : kFirstLookupPatience);
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string& address = addresses[i];
     bool answered = false;
@@ -97,6 +98,11 @@ bool Poller::take(const std::string& address, const std::string& reply, Poll& ro
   States states;
   if (!states.ParseFromString(reply) || (!states.gathered() && states.relays_size() != 1)) {
     return false;
+  }
+  for (const std::string& site : states.sites()) round.sites.emplace(address, site);
+  round.from_region |= !states.sites().empty();
+  if (!states.relays().empty() && states.relays(0).has_site()) {
+    round.sites.emplace(address, states.relays(0).site().name());
   }
   round.states.mutable_silent()->MergeFrom(states.silent());
   round.states.mutable_missing()->MergeFrom(states.missing());

@@ -18,11 +18,14 @@ struct Relays {
   std::vector<std::string> addresses;  // Where relays, or other watchers, serve HTTP.
   // Also ask each relay that these know of, on the TCP port that has its UDP port's number.
   bool follow = true;
+  std::string site;  // The one to ask for, from a watcher of several.
 };
 
 struct Poll {
-  States states;                      // In order of name, each relay process once.
-  std::vector<std::string> answered;  // Addresses.
+  States states;                                  // In order of name, each relay process once.
+  std::vector<std::string> answered;              // Addresses.
+  std::multimap<std::string, std::string> sites;  // Those that each address says it speaks for.
+  bool from_region = false;  // A watcher of several sites gave only their names.
 };
 
 class Poller {

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "ops/names.h"
+#include "ops/pools.h"
 
 namespace leash::ops {
 namespace {
@@ -18,6 +19,9 @@ constexpr Duration kNeededServerMissedFor = 24h;
 constexpr Duration kRelayDropsOut = 10s;
 // Until a robot's new relay lists it. It must be less than it takes to count as unheard.
 constexpr Duration kMoveTakes = 1500ms;
+// Another relay may have missed the drain, and lists the server for a few seconds more.
+constexpr Duration kDrainToldFor = 30s;
+constexpr std::uint64_t kLongestKnownMs = 24h * 3650 / 1ms;
 constexpr Duration kRatesLast = 3s;
 constexpr Duration kDoubledFor = 30s;
 // How far two relays' accounts of one moment can differ: a round's patience, and a snapshot's life.
@@ -102,7 +106,30 @@ void Registry::update(Instant now, const States& states, bool partial) {
     if (!server.drained_boots.empty()) server.state.set_leaving(true);
     server.state.set_unwell_ms(
         lasted_ms(now, server.state.health() != 0, server.state.unwell_ms(), server.unwell_since));
+    const Duration known = std::min(server.state.known_ms(), kLongestKnownMs) * 1ms;
+    server.first_heard = std::min({server.first_heard, server.heard, now - known});
+    server.state.set_known_ms((now - server.first_heard) / 1ms);
   }
+  forget_replicas();
+}
+
+// One that died is kept only as evidence that its pool has yet to make up for it.
+void Registry::forget_replicas() {
+  std::map<std::string, std::vector<const ServerState*>> pools;
+  for (const auto& [name, server] : servers_) {
+    if (!server.state.pool().empty()) pools[server.state.pool()].push_back(&server.state);
+  }
+  std::set<std::string> whole;
+  for (const auto& [pool, replicas] : pools) {
+    if (slots_lost(replicas) == 0) whole.insert(pool);
+  }
+  std::erase_if(servers_, [&](const auto& entry) {
+    const Server& server = entry.second;
+    return !server.state.pool().empty() && server.listed != now_ &&
+           health_of(server.state) == kServerUnheard &&
+           (server.state.leaving() ? now_ - server.heard > kDrainToldFor
+                                   : whole.contains(server.state.pool()));
+  });
 }
 
 void Registry::note_drains(const std::set<std::uint64_t>& boots) {

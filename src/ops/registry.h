@@ -47,6 +47,7 @@ class Registry {
   };
   struct Server : Entry<ServerState> {
     std::optional<Instant> unwell_since;
+    Instant first_heard = kNever;
     std::set<std::uint64_t> drained_boots;
   };
 
@@ -69,6 +70,7 @@ class Registry {
   void take(const std::string& relay, const ServerState& state, bool listed);
   bool shows_doubling(Robot& robot, const std::string& relay, const RobotState& state) const;
   void forget(const States& states, bool partial);
+  void forget_replicas();
 
   Instant now_;
   std::map<std::string, Robot> robots_;

@@ -98,6 +98,21 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_boot(static_cast<std::uint64_t>(view.boot));
     server.set_slots(view.slots);
     server.set_slots_configured(view.slots_configured);
+    server.set_pool(view.pool);
+    server.set_shared(view.shared);
+    server.set_round_trip_us(view.round_trip / 1us);
+    server.set_least_round_trip_us(view.least_round_trip / 1us);
+    server.set_loss(static_cast<float>(view.loss));
+  }
+  for (const auto& [version, slots] : snapshot.view.slots_wanted) {
+    Wanted& wanted = *state.add_wanted();
+    wanted.set_model_version(version);
+    wanted.set_slots(static_cast<float>(slots));
+  }
+  if (const wire::Site& site = snapshot.site; !site.name.empty()) {
+    state.mutable_site()->set_name(site.name);
+    state.mutable_site()->set_planned_slots(static_cast<float>(site.planned_slots));
+    state.mutable_site()->set_reserved_slots(site.reserved_slots);
   }
   for (const auto& [name, address] : snapshot.view.relays) {
     wire::RelayAddress& relay = *state.add_directory();
@@ -134,6 +149,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     if (server.lent() == 0) unlent_at_[server.name()] = snapshot.at;
     server.set_loan_is_new(unlent_at_.contains(server.name()));
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
+    server.set_known_ms(registry_.servers().at(server.name()).state.known_ms());
     add_best_latency(snapshot.at, server);
   }
   std::erase_if(paces_, [&](auto& entry) { return snapshot.at - entry.second.seen > 1min; });

@@ -112,6 +112,17 @@ std::string models_text(const Json& models) {
   return text;
 }
 
+std::string pools_text(const Json& pools) {
+  if (std::ranges::all_of(pools, [](const Json& pool) { return pool["name"] == "(own)"; }))
+    return "";
+  std::string text = row("Pool", {"servers", "slots", "lent", "busy", "lost"});
+  for (const Json& pool : pools) {
+    text += row(pool["name"], {pool["servers"], pool["slots"], pool["lent_slots"],
+                               pool["busy_slots"], pool["lost_slots"]});
+  }
+  return text + '\n';
+}
+
 std::string to_text(const Json& status) {
   const Json& limited = status["robots_with_notes"]["limited"];
   std::string text = fmt::format(
@@ -122,7 +133,7 @@ std::string to_text(const Json& status) {
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
       with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
       listed(status["refusals"]), relays_text(status), models_text(status["models"]));
-  text += row("Build", {"relays", "servers", "robots"});
+  text += pools_text(status["pools"]) + row("Build", {"relays", "servers", "robots"});
   for (const Json& build : status["builds"]) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],
                 {build["relays"], build["servers"], build["robots"]});
@@ -132,20 +143,23 @@ std::string to_text(const Json& status) {
          robots_text("Robots with notes", status["robots_with_notes"], "notes");
 }
 
-}  // namespace
-
-Result<Status> fleet_status(Relays relays, StatusForm form) {
-  Poller poller(std::move(relays));
-  Monitor monitor;
-  for (int rounds = 0; rounds < kMostRounds && !monitor.fleet().figures.metres_per_s; ++rounds) {
-    if (rounds > 0) std::this_thread::sleep_for(1s);
-    const Instant now = io::system_clock().now();
-    monitor.update(now, 0, poller.ask());
-    if (const Poll& round = monitor.round(); round.states.relays().empty()) {
-      return fail("no relay answered ({}): give the address in a relay's `http` key",
-                  round.states.silent().empty() ? "none was given" : round.states.silent(0).why());
-    }
+std::string region_text(const Json& region) {
+  std::string text = verdict_text(region["findings"]) + '\n' +
+                     row("Site", {"verdict", "robots", "fresh", "wait, s", "own", "borrowed",
+                                  "wanted", "reserved", "line"});
+  for (const Json& site : region["sites"]) {
+    const Json& wait_s = site["wait_max_s"];
+    text +=
+        row(site["name"], {site["verdict"]["level"], site["robots"], percent(site["fresh_share"]),
+                           wait_s.is_null() ? "-" : fmt::format("{:.1f}", wait_s.get<double>()),
+                           site["own_slots"], site["borrowed_slots"], site["slots_wanted"],
+                           site["reserved_slots"], site["line"]});
   }
+  return text + '\n' + pools_text(region["pools"]) +
+         "For one site's relays and robots, give only its address.\n";
+}
+
+Json cluster_json(const Monitor& monitor, StatusForm form) {
   Json status = status_json(monitor.fleet(), monitor.findings());
   if (form.all) {
     status["robots_in_trouble"]["first"] = troubles_json(monitor.fleet());
@@ -154,8 +168,40 @@ Result<Status> fleet_status(Relays relays, StatusForm form) {
     status["all_robots"] = robots_json(monitor.fleet());
     status["all_servers"] = servers_json(monitor.fleet());
   }
-  return Status{monitor.findings().front().level,
-                form.json ? status.dump(2) + '\n' : to_text(status)};
+  return status;
+}
+
+}  // namespace
+
+Result<Status> fleet_status(const Relays& relays, StatusForm form) {
+  RegionPoller poller(relays);
+  Region region;
+  const auto answers = [](const SiteSums& site) { return !site.fleet->relays.empty(); };
+  const auto lacks_rates = [&](const SiteSums& site) {
+    return answers(site) && !site.fleet->figures.metres_per_s;
+  };
+  for (int rounds = 1;; ++rounds) {
+    const Instant now = io::system_clock().now();
+    region.update(now, 0, poller.ask());
+    if (std::ranges::none_of(region.sites(), answers)) {
+      const auto& silent = region.sites().front().fleet->states.silent();
+      return fail("no relay answered ({}): give the address in a relay's `http` key",
+                  silent.empty() ? "none was given" : silent[0].why());
+    }
+    if (rounds == kMostRounds || std::ranges::none_of(region.sites(), lacks_rates)) break;
+    std::this_thread::sleep_for(1s);
+  }
+  if (const Monitor* monitor = region.alone()) {
+    const Json status = cluster_json(*monitor, form);
+    return Status{monitor->findings().front().level,
+                  form.json ? status.dump(2) + '\n' : to_text(status)};
+  }
+  Json status = region_json(region);
+  for (Json& site : status["sites"]) {
+    if (form.all) site["status"] = cluster_json(*region.find(site["name"]), form);
+  }
+  return Status{region.findings().front().level,
+                form.json ? status.dump(2) + '\n' : region_text(status)};
 }
 
 }  // namespace leash::ops

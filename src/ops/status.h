@@ -20,6 +20,6 @@ struct Status {
 };
 
 // It is an Error if no relay answers.
-Result<Status> fleet_status(Relays relays, StatusForm form);
+Result<Status> fleet_status(const Relays& relays, StatusForm form);
 
 }  // namespace leash::ops

@@ -159,7 +159,30 @@ class Judge {
     return std::ranges::all_of(fleet_.states.relays(), &RelayState::just_woke);
   }
 
+  void judge_line() {
+    const Line& line = fleet_.line;
+    if (line.state == Line::kCut) {
+      return add(
+          Level::kFault, "line_cut",
+          "Every shared server has fallen silent: the site's line is cut, or they are all down.");
+    }
+    if (const std::string losses = losses_of(fleet_.pools); !losses.empty()) {
+      add(level_of_losses(fleet_.pools), "capacity_lost", "{}", losses);
+    }
+    if (line.mbit_s) {
+      add(Level::kWarning, "line_thin",
+          "The site's line is too thin for its robots: it carries about {:.0f} Mbit/s.",
+          *line.mbit_s);
+    } else if (line.state == Line::kThin) {
+      add(Level::kWarning, "line_thin",
+          "The site's line is thin or full: packets to the shared servers queue for {:.0f} ms, and "
+          "{:.0f}% are lost.",
+          1e3 * line.queued_s, 100 * line.loss);
+    }
+  }
+
   void judge_servers() {
+    judge_line();
     const std::size_t all = fleet_.servers.size();
     const bool in_view =
         fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
@@ -404,6 +427,15 @@ class Judge {
 };
 
 }  // namespace
+
+Level level_of_losses(const std::map<std::string, PoolSums>& pools) {
+  std::size_t lost = 0, left = 0;
+  for (const auto& [name, pool] : pools) {
+    lost += pool.lost;
+    left += pool.slots;
+  }
+  return fault_if(reaches(lost, kFaultShare, lost + left));
+}
 
 std::vector<Finding> judge(const Overview& fleet) { return Judge(fleet).findings(); }
 

@@ -23,6 +23,8 @@ struct Finding {
   std::string words;
 };
 
+Level level_of_losses(const std::map<std::string, PoolSums>& pools);
+
 // Worst first, and among equals a cause before its effects. The first is the verdict, so there
 // always is one.
 std::vector<Finding> judge(const Overview& fleet);

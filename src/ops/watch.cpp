@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kRoundPeriod = 1s;
 constexpr Duration kTimelinePatience = 300ms;
 constexpr std::string_view kJson = "application/json";
+constexpr std::string_view kSitesPath = "/sites/";
 constexpr std::string_view kNameKey = "name=";
 
 // A "+" stays one: names may hold that, and no spaces.
@@ -44,31 +45,70 @@ Json events_of(const std::vector<std::string>& relays, const std::string& robot)
 
 class Watcher {
  public:
-  explicit Watcher(Relays relays) : poller_(std::move(relays)) {}
+  explicit Watcher(const Relays& relays) : poller_(relays) {}
 
   // Returns when it began.
   Instant poll() {
     const Instant now = io::system_clock().now();
-    Poll round = poller_.ask();
+    Polls round = poller_.ask();
     const std::scoped_lock lock(mutex_);
-    monitor_.update(now, to_seconds(io::system_clock().wall().time_since_epoch()),
-                    std::move(round));
+    region_.update(now, to_seconds(io::system_clock().wall().time_since_epoch()), std::move(round));
+    ++rounds_;
     documents_.clear();
     return now;
   }
 
   HttpReply reply(std::string_view path, std::string_view query) {
-    if (const auto asset = web::find(path == "/" ? "live.html" : path.substr(!path.empty()))) {
-      return {200, std::string(asset->text), asset->type};
-    }
     if (path == "/healthz") return {200, "ok\n"};
     std::unique_lock lock(mutex_);
-    const Overview& fleet = monitor_.fleet();
+    if (region_.alone() != nullptr) return reply_for("", path, query, lock);
+    if (!path.starts_with(kSitesPath)) return reply_for_region(path, query);
+    path.remove_prefix(kSitesPath.size());
+    const std::string site(path.substr(0, path.find('/')));
+    if (region_.find(site) == nullptr) return {404, "There is no such site.\n"};
+    return reply_for(site, path.substr(site.size()), query, lock);
+  }
+
+ private:
+  static std::optional<HttpReply> asset_at(std::string_view path, std::string_view index) {
+    const auto asset = web::find(path == "/" ? index : path.substr(!path.empty()));
+    if (!asset) return std::nullopt;
+    return HttpReply{200, std::string(asset->text), asset->type};
+  }
+
+  HttpReply reply_for_region(std::string_view path, std::string_view query) {
+    if (const auto asset = asset_at(path, "region.html")) return *asset;
+    if (path == "/status.json") return {200, region_json(region_).dump(), kJson};
+    if (path == "/region.json")
+      return {200, Json{{"round", rounds_}, {"status", region_json(region_)}}.dump(), kJson};
+    if (path == "/metrics") return {200, region_metrics(region_), kMetricsType};
     if (path == "/readyz") {
-      return fleet.relays.empty() ? HttpReply{503, "No relay answers.\n"} : HttpReply{200, "ok\n"};
+      const auto answers = [](const SiteSums& site) { return !site.fleet->relays.empty(); };
+      return readiness(std::ranges::any_of(region_.sites(), answers));
     }
-    if (path == "/state") return {200, monitor_.states().SerializeAsString(), kProtobuf};
-    if (path == "/metrics") return {200, fleet_metrics(fleet, monitor_.findings()), kMetricsType};
+    if (path != "/state")
+      return {404, "There is no such page. Each site's are under /sites/NAME/.\n"};
+    if (const Monitor* site = region_.find(std::string(query))) {
+      return {200, site->states().SerializeAsString(), kProtobuf};
+    }
+    States states;
+    states.set_gathered(true);
+    for (const SiteSums& site : region_.sites()) states.add_sites(site.name);
+    return {200, states.SerializeAsString(), kProtobuf};
+  }
+
+  static HttpReply readiness(bool ready) {
+    return ready ? HttpReply{200, "ok\n"} : HttpReply{503, "No relay answers.\n"};
+  }
+
+  HttpReply reply_for(const std::string& site, std::string_view path, std::string_view query,
+                      std::unique_lock<std::mutex>& lock) {
+    if (const auto asset = asset_at(path, "live.html")) return *asset;
+    const Monitor& monitor = *region_.find(site);
+    const Overview& fleet = monitor.fleet();
+    if (path == "/readyz") return readiness(!fleet.relays.empty());
+    if (path == "/state") return {200, monitor.states().SerializeAsString(), kProtobuf};
+    if (path == "/metrics") return {200, fleet_metrics(fleet, monitor.findings()), kMetricsType};
     if (path == "/robot.json" || path == "/timeline.json") {
       if (!query.starts_with(kNameKey)) {
         return {400, "End the address with ?name= and a robot's name, percent-encoded.\n"};
@@ -77,44 +117,45 @@ class Watcher {
       const auto robot = fleet.registry.robots().find(name);
       if (robot == fleet.registry.robots().end()) return {404, "No relay reports this robot.\n"};
       if (path == "/robot.json") return {200, robot_json(fleet, robot->second).dump(), kJson};
-      const std::vector<std::string> relays = monitor_.round().answered;
+      const std::vector<std::string> relays = monitor.round().answered;
       lock.unlock();
       return {200, events_of(relays, as_text(name)).dump(), kJson};
     }
-    auto made = documents_.find(path);
+    const std::string key = site + std::string(path);
+    auto made = documents_.find(key);
     if (made == documents_.end()) {
-      std::optional<std::string> text = document(path);
+      std::optional<std::string> text = document(monitor, path);
       if (!text) return {404, "There is no such page.\n"};
-      made = documents_.emplace(path, std::move(*text)).first;
+      made = documents_.emplace(key, std::move(*text)).first;
     }
     return {200, made->second, kJson};
   }
 
- private:
-  [[nodiscard]] std::optional<std::string> document(std::string_view path) const {
-    const Overview& fleet = monitor_.fleet();
-    if (path == "/status.json") return status_json(fleet, monitor_.findings()).dump();
+  static std::optional<std::string> document(const Monitor& monitor, std::string_view path) {
+    const Overview& fleet = monitor.fleet();
+    if (path == "/status.json") return status_json(fleet, monitor.findings()).dump();
     if (path == "/robots.json") return robots_json(fleet).dump();
     if (path == "/servers.json") return servers_json(fleet).dump();
     if (path == "/trouble.json") return troubles_json(fleet).dump();
     if (path != "/fleet.json") return std::nullopt;
     return fmt::format(R"({{"status":{},"floor":{},"history":{}}})",
-                       status_json(fleet, monitor_.findings()).dump(), floor_json(fleet).dump(),
-                       history_json(monitor_.history()).dump());
+                       status_json(fleet, monitor.findings()).dump(), floor_json(fleet).dump(),
+                       history_json(monitor.history()).dump());
   }
 
-  Poller poller_;
+  RegionPoller poller_;
   std::mutex mutex_;
-  Monitor monitor_;
-  // By path. Each is made when it is first asked for in a round.
+  Region region_;
+  std::uint64_t rounds_ = 0;
+  // By site and path. Each is made when it is first asked for in a round.
   std::map<std::string, std::string, std::less<>> documents_;
 };
 
 }  // namespace
 
-void watch_for_ever(const Port& port, Relays relays) {
+void watch_for_ever(const Port& port, const Relays& relays) {
   ::setpriority(PRIO_PROCESS, 0, kWatchingNice);  // Its threads inherit this.
-  Watcher watcher(std::move(relays));
+  Watcher watcher(relays);
   Instant began = watcher.poll();  // Before that, the verdict would be that no relay answers.
   const std::jthread server = serve_http(port, std::bind_front(&Watcher::reply, &watcher));
   while (true) {

@@ -67,6 +67,11 @@ struct ServerView {
   BootId boot{};             // Zero: it does not say.
   int slots = 0;             // The calls that it runs at once, for any relay.
   int slots_configured = 0;  // Zero: it does not say.
+  std::string pool;          // If it is a pool's replica.
+  bool shared = false;       // Between sites. Only such a server tells its round trip.
+  Duration round_trip{};
+  Duration least_round_trip{};
+  double loss = 0;  // Of the packets sent to it.
 };
 
 // What came of the frames that servers of one model version were given.
@@ -105,6 +110,7 @@ struct View {
   Histogram model_latency;                      // From a request to its answer.
   Histogram plan_age;                           // From a capture until its plan leaves.
   bool short_of_slots = false;                  // Robots take turns.
+  std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
 };
 
 // One of the last things that happened to a robot at this relay.

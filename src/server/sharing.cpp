@@ -3,31 +3,26 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <cstdlib>
 
 #include "base/time.h"
 
 namespace leash::server {
 namespace {
 
-double KN(const char* n, double d) {
-  const char* v = std::getenv(n);
-  return v ? std::atof(v) : d;
-}
 // A round trip shortens each lease, so that a robot needs more calls.
-const double kWorthLostPerS = KN("FAR", 5);
+constexpr double kWorthLostPerS = 5;
 constexpr double kLeastWorth = 0.3;
 // A relay cannot fill its slots wholly, and the fewer it has, the more that matters.
-const double kSlotsLostToGaps = KN("GAPS", 0.7);
-const double kWantedWithRoom = KN("ROOM", 1.25);
+constexpr double kSlotsLostToGaps = 0.7;
+constexpr double kWantedWithRoom = 1.25;
 // Wants waver, and each move costs the holder a few jolts.
-const double kLevelsAlike = KN("ALIKE", 0.05);
+constexpr double kLevelsAlike = 0.05;
 // Of the slots that should move, the share that does in one round of offers.
-const double kMovedInARound = KN("GAIN", 0.5);
+constexpr double kMovedInARound = 0.5;
 // A site that is owed a slot keeps it for about 3.5 s, which is enough to drive a few metres.
 constexpr double kLeastTurn = 0.3;
 // A slot that nobody else is owed should be found first, if there is one.
-const double kTurnsComeLast = KN("TURNS", 0.25);
+constexpr double kTurnsComeLast = 0.25;
 // Until the robots of a relay that has gone are at its standby, that relay seems to want nothing.
 constexpr Duration kTakeoverTakes = 700ms;
 constexpr int kMostSlotsWeighed = 256;

@@ -18,11 +18,9 @@ constexpr std::size_t kMostBreadth = 48;
 constexpr std::size_t kRelaysAtOneOfManySites = 3;
 // Added to each site's planned slots in the draw, so that chance leaves no small one with too few.
 constexpr double kSlotsForLuck = 5;
-// A pool is too small to cover its sites by chance if one hears fewer servers than the first.
+// A pool is too small to cover its sites by chance if one hears fewer servers than this.
 constexpr std::uint32_t kFewServers = 6;
-constexpr std::uint32_t kAmpleServers = 24;
-constexpr Duration kBroadenAfter = 2s;
-constexpr Duration kNarrowAfter = 30s;
+constexpr Duration kBroadenAfter = 3s;
 
 void follow_directory(Instant now, LinkedSite& site, std::span<const Borrower> borrowers) {
   const Borrower* leader = largest(now, borrowers, &site);
@@ -49,6 +47,7 @@ std::vector<LinkId> Sites::set(Instant now, const std::vector<wire::Site>& sites
         known != old.end()) {
       sites_.splice(sites_.end(), old, known);
       static_cast<wire::Site&>(sites_.back()) = site;
+      if (known->roster) known->roster->set_seeds(site.relays);
     } else {
       sites_.push_back({site});
     }
@@ -96,18 +95,14 @@ std::vector<LinkId> Sites::maintain(Instant now, std::span<const Borrower> borro
       sites_.size() < kUsualBreadth ? wire::kRelaysOfAServer : kRelaysAtOneOfManySites;
   std::vector<LinkId> closed;
   for (std::size_t place = 0; LinkedSite & site : sites_) {
-    const bool chosen = place++ < breadth_;
-    if (chosen && !site.roster) {
+    if (place++ < breadth_ && !site.roster) {
       site.roster.emplace(own_name_, site.relays, relays, network_, wire::Role::kServer, site.name);
       site.roster->set_version(version_);
     }
     if (!site.roster) continue;
-    const bool holds = site.roster->dialled(in_use) && in_use != LinkId{};
     follow_directory(now, site, borrowers);
-    site.roster->set_wanted(chosen ? relays : 0);
-    std::ranges::copy(site.roster->maintain(now, holds ? in_use : LinkId{}),
+    std::ranges::copy(site.roster->maintain(now, site.roster->dialled(in_use) ? in_use : LinkId{}),
                       std::back_inserter(closed));
-    if (!chosen && !holds) site.roster.reset();
   }
   return closed;
 }
@@ -119,16 +114,11 @@ void Sites::review_breadth(Instant now, std::span<const Borrower> borrowers) {
     if (!borrower.can_borrow(now)) continue;
     heard[borrower.site] = std::max(heard[borrower.site], borrower.need.site().servers());
   }
-  const std::uint32_t fewest = heard.empty() ? 0 : std::ranges::min(std::views::values(heard));
-  too_narrow_since_ = fewest < kFewServers ? std::min(too_narrow_since_, now) : kNever;
-  too_broad_since_ = fewest >= kAmpleServers ? std::min(too_broad_since_, now) : kNever;
-  if (now - kBroadenAfter >= too_narrow_since_) {
-    breadth_ = std::min(2 * breadth_, kMostBreadth);
-    too_narrow_since_ = kNever;
-  } else if (now - kNarrowAfter >= too_broad_since_) {
-    breadth_ = std::max(breadth_ / 2, kUsualBreadth);
-    too_broad_since_ = kNever;
-  }
+  const bool few = !heard.empty() && std::ranges::min(std::views::values(heard)) < kFewServers;
+  too_narrow_since_ = few ? std::min(too_narrow_since_, now) : kNever;
+  if (now - kBroadenAfter < too_narrow_since_) return;
+  breadth_ = std::min(2 * breadth_, kMostBreadth);
+  too_narrow_since_ = kNever;
 }
 
 }  // namespace leash::server

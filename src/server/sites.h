@@ -2,7 +2,8 @@
 //
 // Each server ranks the sites by a hash that favours the larger ones, and links to the first few.
 // So its links do not grow with the region, and each site hears several times the slots that it is
-// planned to need. A cluster with no sites is one site with no name.
+// planned to need. It stays with those until it restarts, since a site would take its silence for a
+// death. A cluster with no sites is one site with no name.
 #pragma once
 
 #include <cstddef>
@@ -19,7 +20,7 @@
 namespace leash::server {
 
 struct LinkedSite : wire::Site {
-  std::optional<wire::Roster> roster;  // While it has links, or should have.
+  std::optional<wire::Roster> roster;  // Once it has been chosen.
   double lately_lent = 0;  // This server's slots, in a fading mean. No relay has a say in that.
   Instant bereaved = Instant::min();  // When a slot last passed to it from a relay that had gone.
 };
@@ -53,7 +54,6 @@ class Sites {
   std::list<LinkedSite> sites_;  // Best first.
   std::size_t breadth_;          // How many of them it links to.
   Instant too_narrow_since_ = kNever;
-  Instant too_broad_since_ = kNever;
 };
 
 }  // namespace leash::server

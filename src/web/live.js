@@ -1,39 +1,15 @@
 // The live page. It asks the watcher, never a relay, so more browsers cost the fleet nothing.
 'use strict';
 
-const VERDICTS = {
-  well: 'Well', short: 'Well, taking turns', unknown: 'Not known', warning: 'Warning', fault: 'Fault',
-};
 const RELAY_CLASSES = { open: 'good', reserve: 'soft' };
-const OLD_AFTER_S = 4;
 const GAP_AFTER_S = 2.5;  // Rounds are a second apart, unless the watcher was frozen.
 const CANCELLED_AFTER_MS = 500;
 const LONGEST_CLICK_MS = 1000;
 
-let newest = null;  // The watcher's newest round: its findings, its label, and when it came.
 let showsAll = false;
 let pressedAt = -Infinity;
 
 const withUnit = (value, unit) => value === null ? '–' : `${number(value, 1)} ${unit}`;
-
-function showVerdict() {
-  const age = (Date.now() - (newest?.came ?? performance.timeOrigin)) / 1000;
-  const old = age > OLD_AFTER_S;
-  if (newest === null && !old) return;
-  const [verdict, ...others] = newest?.findings ?? [];
-  const since = age < 120 ? `${number(age)} s` : `${number(age / 60)} min`;
-  const title = old ? 'Not known' : VERDICTS[verdict.level];
-  byId('top').dataset.level = old ? 'old' : verdict.level;
-  byId('main').classList.toggle('old', old);
-  patch(byId('verdict'), title);
-  patch(byId('cause'), !old ? verdict.words :
-    `The watcher does not answer.${newest ? ` What is shown is ${since} old.` : ''}`);
-  patch(byId('link'), old ? '' : `Live at ${new Date(newest.came).toLocaleTimeString()}`);
-  document.title = `${title} – Leash`;
-  byId('also').hidden = others.length === 0;
-  patch(byId('findings'), ...others.map(({ level, cause, words }) =>
-    html('li', { class: level, 'data-key': cause }, words)));
-}
 
 function showHistory(rows, status) {
   const now = rows.at(-1)?.unix_s ?? 0;
@@ -132,25 +108,12 @@ async function refresh() {
   while (performance.now() - pressedAt < LONGEST_CLICK_MS) {
     await new Promise((resume) => setTimeout(resume, 30));
   }
-  const round = fleet.history.at(-1)?.unix_s;
-  if (round !== newest?.round) {
-    newest = { findings: fleet.status.findings, round, came: Date.now() };
-  }
-  showVerdict();
+  takeRound(fleet.history.at(-1)?.unix_s, fleet.status.findings);
   showHistory(fleet.history, fleet.status);
   showStatus(fleet.status);
   showTrouble(fleet.status.robots_in_trouble, all);
   floor.show(fleet.floor);
   await showRobot();
-}
-
-async function keepFresh() {
-  const started = performance.now();
-  try {
-    await refresh();
-  } finally {
-    setTimeout(keepFresh, started + 1000 - performance.now());
-  }
 }
 
 addEventListener('pointerdown', ({ target }) => {
@@ -160,6 +123,4 @@ for (const type of ['click', 'pointercancel']) {
   addEventListener(type, () => { pressedAt = -Infinity; });
 }
 byId('show-all').onclick = () => { showsAll = !showsAll; refresh(); };
-document.onvisibilitychange = refresh;
-setInterval(() => { if (!document.hidden) showVerdict(); }, 1000);
-keepFresh();
+keepFresh(refresh);

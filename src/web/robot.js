@@ -7,13 +7,6 @@ const floor = new Floor(byId('floor'), (name) => pickInView(name, false));
 let timeline = null;
 let chosen = 0;  // The place of the match that Enter picks.
 
-async function ask(url) {
-  const reply = await fetch(url, { signal: AbortSignal.timeout(4000) })
-    .catch(() => { throw new Error('The watcher does not answer.'); });
-  if (!reply.ok) throw new Error(await reply.text());
-  return reply.json();
-}
-
 const robotButton = (name) => html('button', { class: 'link', 'data-robot': name }, name);
 
 async function pick(name) {

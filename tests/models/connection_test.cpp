@@ -130,8 +130,12 @@ TEST_F(SecureModel, AnswersOverTlsOnlyWithTheKey) {
   for (const char* url : {"wss://127.0.0.1", "https://127.0.0.1"}) {
     Config config = config_for(url);
     EXPECT_EQ(error_of(check(config)), "no error");
-    config.api_key = "other";
+    const std::string right = config.api_key();
+    std::ofstream(config.api_key_file) << "other";
     EXPECT_THAT(error_of(check(config)), HasSubstr("status 401"));
+    config = config_for(url);
+    std::ofstream(config.api_key_file) << right;
+    EXPECT_EQ(error_of(check(config)), "no error") << "a renewed key is read again";
   }
 }
 

@@ -16,12 +16,14 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
       name_(options.name),
       max_wait_(options.max_wait),
       keyring_digest_(io::digest(keyring)),
+      site_(keyring.site),
       secret_ids_(io::secret_ids(keyring)) {
   load_timer_.set(now() + kLoadPeriod);
 }
 
 void RelayHost::set_keyring(io::Keyring keyring) {
   keyring_digest_ = io::digest(keyring);
+  site_ = keyring.site;
   secret_ids_ = io::secret_ids(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
 }
@@ -29,8 +31,14 @@ void RelayHost::set_keyring(io::Keyring keyring) {
 std::future<RelayHost::Snapshot> RelayHost::snapshot() {
   return ask([this] {
     const Instant now = loop_.clock().now();
-    return Snapshot{now,       node_.view(now), network_.stats(), busy_share_, now - started_,
-                    max_wait_, keyring_digest_};
+    return Snapshot{now,
+                    node_.view(now),
+                    network_.stats(),
+                    busy_share_,
+                    now - started_,
+                    max_wait_,
+                    keyring_digest_,
+                    site_};
   });
 }
 

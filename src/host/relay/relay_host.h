@@ -21,6 +21,7 @@ class RelayHost : public NodeHost<relay::Relay> {
     Duration up{};
     Duration max_wait{};
     std::string keyring_digest;
+    wire::Site site;
   };
 
   RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
@@ -42,6 +43,7 @@ class RelayHost : public NodeHost<relay::Relay> {
   const Instant started_ = now();
   const Duration max_wait_;
   std::string keyring_digest_;
+  wire::Site site_;
   std::vector<std::uint32_t> secret_ids_;
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;

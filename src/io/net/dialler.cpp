@@ -27,6 +27,7 @@ void Dialler::forget(LinkId link) {
   if (dial == dials_.end()) return;
   release_address(dial->second);
   dials_.erase(dial);
+  std::erase_if(next_in_line_, [&](const auto& entry) { return entry.second == link; });
 }
 
 bool Dialler::is_answering(LinkId link) const {
@@ -48,7 +49,7 @@ void Dialler::try_again(LinkId link) {
   if (turn == 0) dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
   dial.retry.set(endpoint_.now() + dial.patience);
   const Address& address = addresses[turn];
-  if (!by_address_.emplace(address, link).second) return;
+  if (!take_address(address, link)) return;
   const NodeKey key = next_key(dial);
   std::string hello;
   dial.address = address;
@@ -107,6 +108,14 @@ void Dialler::note_failure(const Dial& dial) {
       fmt::format("relay {} at {} answers, but does not accept the key of {}: it is wrong, revoked "
                   "or from another keyring. The relay's log says which",
                   dial.dtls->relay_name(), dial.target, dial.claim.identity.name));
+}
+
+// Dials take turns, or one site could keep a server from another by listing that one's address.
+bool Dialler::take_address(const Address& address, LinkId link) {
+  std::erase_if(next_in_line_,
+                [&](const auto& entry) { return entry.second == link && entry.first != address; });
+  if (next_in_line_.try_emplace(address, link).first->second != link) return false;
+  return by_address_.emplace(address, link).second && next_in_line_.erase(address) > 0;
 }
 
 void Dialler::release_address(Dial& dial) {

@@ -55,6 +55,7 @@ class Dialler {
   std::map<LinkId, Dial> dials_;
   // One handshake at a time has an address: a second would get the first's replies.
   std::map<Address, LinkId> by_address_;
+  std::map<Address, LinkId> next_in_line_;
   std::map<std::string, Failures> failures_;
 };
 

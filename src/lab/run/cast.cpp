@@ -127,9 +127,13 @@ Result<Cast> cast_with_live_page(const Scenario& scenario, const ops::Port& page
   const auto watch = [ports, page](const Site& site) -> Result<> {
     ops::Relays relays{.follow = false};
     for (const auto& [relay, port] : ports) {
-      if (std::ranges::binary_search(site.nodes, relay)) relays.addresses.push_back(port.address());
+      if (!std::ranges::binary_search(site.nodes, relay)) continue;
+      const std::vector<Place>& places = site.scenario.places;
+      const bool several = std::ranges::count_if(places, &Place::relay_count) > 1;
+      const std::string label = several ? places[site.scenario.nodes[relay].place].name + "=" : "";
+      relays.addresses.push_back(label + port.address());
     }
-    ops::watch_for_ever(page, std::move(relays));
+    ops::watch_for_ever(page, relays);
   };
   return Cast{
       .relay = [ports](Station& station) { return run_relay(station, &ports.at(station.node)); },

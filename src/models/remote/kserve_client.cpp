@@ -117,8 +117,8 @@ class KserveClient final : public Client {
 
   Result<Response> exchange(Request& request, Duration timeout) {
     request.set(http::field::host, config_.url.authority);
-    if (!config_.api_key.empty()) {
-      request.set(http::field::authorization, "Bearer " + config_.api_key);
+    if (const std::string key = config_.api_key(); !key.empty()) {
+      request.set(http::field::authorization, "Bearer " + key);
     }
     request.prepare_payload();
     boost::beast::flat_buffer buffer;

@@ -119,9 +119,9 @@ class Websocket {
     stream_.auto_fragment(false);
     stream_.write_buffer_bytes(256 * 1024);
     stream_.read_message_max(kMaxReplyBytes);
-    if (!config.api_key.empty()) {
-      stream_.set_option(websocket::stream_base::decorator([&](websocket::request_type& request) {
-        request.set(beast::http::field::authorization, "Api-Key " + config.api_key);
+    if (const std::string key = config.api_key(); !key.empty()) {
+      stream_.set_option(websocket::stream_base::decorator([key](websocket::request_type& request) {
+        request.set(beast::http::field::authorization, "Api-Key " + key);
       }));
     }
     websocket::response_type response;

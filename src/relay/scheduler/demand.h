@@ -15,6 +15,10 @@ namespace leash::relay {
 // is given.
 wire::SiteNeed count_loans(Instant now, const Pool& pool, const std::string& version = {});
 
+// What an elastic pool should have, by the version that robots are pinned to. Robots for which
+// there is no server at all ask for one slot, since nothing shows yet how many they need.
+std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool);
+
 class Demand {
  public:
   void weigh(Instant now, const Fleet& fleet);

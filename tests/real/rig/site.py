@@ -22,9 +22,12 @@ PRETEND = 'hardware = "pretend"\n' if KNOWS_PRETEND else REAL
 
 class Site:
     """With `proxied`, nodes reach the relays through `proxies`. A robot stands while its disk is
-    slow, so the files are in memory unless the test needs them `on_disk`."""
+    slow, so the files are in memory unless the test needs them `on_disk`. A `prefix` goes before
+    each command that it spawns, as for another network namespace."""
 
-    def __init__(self, relays=1, relay_keys="", proxied=False, host="127.0.0.1", on_disk=False):
+    def __init__(self, relays=1, relay_keys="", proxied=False, host="127.0.0.1", on_disk=False,
+                 prefix=()):
+        self.prefix = prefix
         self.folder = Path(tempfile.mkdtemp(prefix="leash-", dir=BUILD if on_disk else "/dev/shm"))
         self.started, self.servers, self.robots = [], [], []
         ports = [free_port() for _ in range(relays)]
@@ -70,7 +73,7 @@ class Site:
         """Its output goes to said(name). It and its children end with the site."""
         with open(self.folder / f"{name}.said", "a") as said:
             process = subprocess.Popen(
-                list(map(str, command)), cwd=self.folder, start_new_session=True,
+                list(map(str, [*self.prefix, *command])), cwd=self.folder, start_new_session=True,
                 env=os.environ | {"PYTHONPATH": str(BUILD / "python")} | (env or {}),
                 **{"stdin": subprocess.DEVNULL, "stdout": said, "stderr": said} | how)
         process.name = name

@@ -1,0 +1,69 @@
+# An elastic pool: each pod is one model, and a Leash server beside it. See docs/sites.md.
+#
+#   kubectl create secret generic leash-pool --from-file=pool.key=zone-a.key
+#   kubectl apply -f pool.yaml
+#
+# Set both images first. It sets no `replicas`, which is left to your autoscaler.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: leash-pool
+data:
+  server.toml: |
+    key = "/run/leash/key/pool.key"
+    http = "0.0.0.0:7301"
+    # Only if the key is from one keyring, and so names no sites:
+    #relays = ["relay-a.example:7300"]
+
+    [model]
+    url = "ws://127.0.0.1:8000"
+    instruction.warm_up = "drive to x=1 y=0"
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: leash-pool
+spec:
+  selector:
+    matchLabels: {app: leash-pool}
+  # With every GPU taken, a new pod can start only once an old one has gone.
+  strategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
+  template:
+    metadata:
+      labels: {app: leash-pool}
+    spec:
+      automountServiceAccountToken: false
+      securityContext: {fsGroup: 65532}
+      containers:
+        - name: model
+          image: models.example/navigation:1
+          resources:
+            limits: {nvidia.com/gpu: 1}
+          # This paces a rollout, and depends on nothing outside the pod.
+          readinessProbe:
+            tcpSocket: {port: 8000}
+          # The model must outlive the calls that the server finishes as it drains.
+          lifecycle:
+            preStop:
+              exec: {command: [sleep, "4"]}
+        - name: leash
+          image: images.example/leash:1
+          args: [server, /run/leash/config/server.toml]
+          env:
+            - {name: STATE_DIRECTORY, value: /run/leash/notes}
+          livenessProbe:
+            httpGet: {path: /healthz, port: 7301}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: config, mountPath: /run/leash/config}
+            - {name: key, mountPath: /run/leash/key}
+            - {name: notes, mountPath: /run/leash/notes}
+      volumes:
+        - {name: config, configMap: {name: leash-pool}}
+        # Mode 0440. Leash refuses a key that every user may read.
+        - {name: key, secret: {secretName: leash-pool, defaultMode: 288}}
+        - {name: notes, emptyDir: {}}

@@ -1,0 +1,54 @@
+// What a site's page and a region's share: the verdict, and asking the watcher once a second.
+'use strict';
+
+const VERDICTS = {
+  well: 'Well', short: 'Well, taking turns', unknown: 'Not known', warning: 'Warning', fault: 'Fault',
+};
+const OLD_AFTER_S = 4;
+
+let newest = null;  // The watcher's newest round: its findings, its label, and when it came.
+
+async function ask(url) {
+  const reply = await fetch(url, { signal: AbortSignal.timeout(4000) })
+    .catch(() => { throw new Error('The watcher does not answer.'); });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+function showVerdict() {
+  const age = (Date.now() - (newest?.came ?? performance.timeOrigin)) / 1000;
+  const old = age > OLD_AFTER_S;
+  if (newest === null && !old) return;
+  const [verdict, ...others] = newest?.findings ?? [];
+  const since = age < 120 ? `${number(age)} s` : `${number(age / 60)} min`;
+  const title = old ? 'Not known' : VERDICTS[verdict.level];
+  byId('top').dataset.level = old ? 'old' : verdict.level;
+  byId('main').classList.toggle('old', old);
+  patch(byId('verdict'), title);
+  patch(byId('cause'), !old ? verdict.words :
+    `The watcher does not answer.${newest ? ` What is shown is ${since} old.` : ''}`);
+  patch(byId('link'), old ? '' : `Live at ${new Date(newest.came).toLocaleTimeString()}`);
+  document.title = `${title} – Leash`;
+  byId('also').hidden = others.length === 0;
+  patch(byId('findings'), ...others.map(({ level, cause, words }, place) =>
+    html('li', { class: level, 'data-key': `${cause} ${place}` }, words)));
+}
+
+function takeRound(round, findings) {
+  if (round !== newest?.round) newest = { findings, round, came: Date.now() };
+  showVerdict();
+}
+
+function keepFresh(refresh) {
+  const again = async () => {
+    const started = performance.now();
+    try {
+      await refresh();
+    } finally {
+      setTimeout(again, started + 1000 - performance.now());
+    }
+  };
+  document.onvisibilitychange = refresh;
+  setInterval(() => { if (!document.hidden) showVerdict(); }, 1000);
+  again();
+}

@@ -1,0 +1,83 @@
+#include "ops/metrics.h"
+#include "ops/scene.h"
+
+namespace leash::ops {
+namespace {
+
+// The scene's servers are replicas of one pool, which sites share.
+class Pooled : public Scene {
+ protected:
+  Pooled() {
+    first_servers(20, [](ServerState& server) {
+      server.set_pool("zone");
+      server.set_shared(true);
+      server.set_slots(1);
+    });
+    next();
+  }
+
+  void drop_last_server() {
+    for (RelayState& one : *states_.mutable_relays()) one.mutable_servers()->RemoveLast();
+    for (int round = 0; round < 8; ++round) next();
+  }
+
+  // The site "york" is the scene, and "leeds" is the scene as it was before the `change`.
+  Json region_after(const auto& change) {
+    const States before = states_;
+    change();
+    region_.update(now_ += 1s, 0, {{"leeds", {before}}, {"york", {states_}}});
+    return region_json(region_);
+  }
+
+  Region region_;
+};
+
+TEST_F(Pooled, ADeadReplicaIsLostCapacityUntilAnotherTakesItsPlace) {
+  ServerState replacement = relay(0).servers(19);
+  drop_last_server();
+  EXPECT_EQ(next_verdict(), "warning capacity_lost");
+  EXPECT_THAT(words_, testing::HasSubstr("zone has lost 1 of its 20 slots"));
+  EXPECT_EQ(monitor_.fleet().servers.size(), 19);
+  replacement.set_name("new");
+  *relay(0).add_servers() = replacement;
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_EQ(monitor_.fleet().registry.servers().size(), 20);
+}
+
+TEST_F(Pooled, AReplicaThatDrainedIsNoLoss) {
+  relay(0).mutable_servers(19)->set_leaving(true);
+  next();
+  drop_last_server();
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(Pooled, SitesWithTheSameNamesAndDifferentKeyringsAreWell) {
+  const Json json = region_after([&] {
+    for (RelayState& one : *states_.mutable_relays()) one.set_keyring_digest("ffffffff");
+  });
+  EXPECT_EQ(json["verdict"]["words"], "80 robots at 2 sites, and 1 shared pool, are up.");
+  EXPECT_EQ(json["pools"][0]["servers"], 20);
+}
+
+TEST_F(Pooled, ACutLineIsNamedAndIsNoLossToThePool) {
+  const Json json = region_after(
+      [&] { first_servers(20, [](ServerState& server) { server.set_silent_ms(4000); }); });
+  EXPECT_THAT(json["verdict"]["words"].get<std::string>(),
+              testing::StartsWith("york: The site's line is cut"));
+  EXPECT_EQ(json["sites"][0]["name"], "york");
+  EXPECT_EQ(json["pools"][0]["lost_slots"], 0);
+  EXPECT_THAT(region_metrics(region_),
+              testing::HasSubstr(R"(site_line{state="cut",site="york"} 1)"));
+}
+
+TEST_F(Pooled, ALineIsThinOnlyIfMostServersQueue) {
+  const auto queue = [](ServerState& server) { server.set_round_trip_us(30'000); };
+  EXPECT_EQ(region_after([&] { first_servers(8, queue); })["verdict"]["cause"], "none");
+  const Json json = region_after([&] { first_servers(20, queue); });
+  EXPECT_EQ(json["verdict"]["cause"], "line_thin");
+  EXPECT_EQ(json["sites"][0]["line"], "thin");
+  EXPECT_EQ(json["sites"][1]["line"], "well");
+}
+
+}  // namespace
+}  // namespace leash::ops

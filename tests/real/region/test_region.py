@@ -1,0 +1,217 @@
+"""Sites with keyrings of their own, which share pools. Each is in a network of its own, and can
+reach only the hub, where the servers, the archive and the operator are."""
+import json
+import shutil
+import signal
+import time
+
+import pytest
+
+from rig import (LEASH, SMALL, Kserve, free_port, get, isolate, metrics, need, nft, now,
+                 other_computer, run, slow, steady, wait_for)
+
+
+class Region:
+    def __init__(self, make_site, *names):
+        isolate()
+        self.make_site, self.hub, self.sites = make_site, make_site(relays=0), {}
+        self.model = Kserve(slow(0.03, steady(0.5)))
+        (self.hub.folder / "region").mkdir()
+        for name in names:
+            self.add(name)
+
+    def keys(self, *words):
+        return run(LEASH, "keys", *words, cwd=self.hub.folder)
+
+    def add(self, name):
+        """A cluster that is already running becomes a site."""
+        net = f"10.201.{len(self.sites)}"
+        site = self.make_site(relays=2, host=f"{net}.2", prefix=other_computer(self.hub, name, net))
+        self.sites[name], site.hub_host = site, f"{net}.1"
+        site.issue("robot-1", "robot")
+        shutil.copy(site.folder / "keyring.toml", self.hub.folder / f"region/{name}.toml")
+        self.keys("site", f"region/{name}.toml", "--planned-slots", 1, "--relay", *site.addresses)
+        self.install(name)
+        return site
+
+    def install(self, name):
+        site = self.sites[name]
+        shutil.copy(self.hub.folder / f"region/{name}.toml", site.folder / "new")
+        (site.folder / "new").replace(site.folder / "keyring.toml")
+        for relay in site.relays:
+            need(wait_for(lambda: "listens" in site.said(relay.name), 30), "no relay")
+            relay.send_signal(signal.SIGHUP)
+
+    def replica(self, name):
+        config = self.hub.write(f"{name}.toml", f'key = "zone.key"\nreplica = "{name}"\n'
+                                                f'[model]\nurl = "{self.model.url}"\n{SMALL}')
+        return self.hub.spawn(name, LEASH, "server", config)
+
+    def pool(self, replicas):
+        self.keys("issue", "region", "zone", "--role", "pool")
+        return [self.replica(f"pod-{i}") for i in range(replicas)]
+
+    def status(self, *addresses):
+        addresses = addresses or [site.addresses[0] for site in self.sites.values()]
+        said = self.hub.leash("status", *addresses, "--json").stdout
+        return json.loads(said or '{"findings": [], "sites": [], "pools": []}')
+
+    def says(self, cause, words, *addresses):
+        return wait_for(lambda: any(one["cause"] == cause and words in one["words"]
+                                    for one in self.status(*addresses)["findings"]), 30)
+
+    def watch(self):
+        self.hub.addresses = [f"{name}={site.addresses[0]}" for name, site in self.sites.items()]
+        return self.hub.watch()
+
+
+@pytest.fixture
+def make_region(make_site):
+    return lambda *names: Region(make_site, *names)
+
+
+def stands(robot):
+    def for_a_second():
+        start = now()
+        time.sleep(1)
+        return robot.metres(start) == 0
+    return wait_for(for_a_second, 30)
+
+
+def test_three_sites_share_a_pool_and_a_cut_line_is_named(make_region):
+    region = make_region("leeds", "york", "hull")
+    region.pool(3)
+    robots = {name: site.robot() for name, site in region.sites.items()}
+    for robot in robots.values():
+        robot.drives()
+    assert all(row["server"].startswith("zone:pod-") for row in robots["hull"].logged())
+    assert region.says("none", "3 robots at 3 sites")
+    page = region.watch()
+    assert "region.js" in get(page, "/")[1] and "live.js" in get(page, "/sites/york/")[1]
+
+    nft("table inet line { chain in { type filter hook input priority 0; "
+        'iifname "york" meta l4proto udp drop; }; }')
+    assert region.says("line_cut", "york: The site's line is cut", page)
+    assert wait_for(lambda: metrics(page).get('leash_site_line{state="cut",site="york"}'), 30)
+    assert stands(robots["york"])
+    robots["leeds"].drives()
+    nft("delete table inet line")
+    robots["york"].drives()
+    assert region.says("none", "3 robots at 3 sites")
+
+    run("ip", "link", "set", "hull", "down")
+    assert region.says("no_relay", "hull: No relay answers", page)
+
+
+def test_a_site_joins_and_a_pool_is_revoked_with_no_restart(make_region):
+    region = make_region("leeds")
+    region.pool(2)
+    first = region.sites["leeds"].robot().drives()
+    second = region.add("york").robot()
+    assert "for leeds, york" in region.keys("issue", "region", "zone")
+    second.drives()
+    first.drives()
+
+    assert "at 2 sites" in region.keys("revoke", "region", "zone")
+    for name in region.sites:
+        region.install(name)
+    assert stands(first) and stands(second)
+
+
+def test_one_sites_keyring_makes_no_node_of_another(make_region):
+    region = make_region("leeds", "york")
+    leeds, hub = region.sites["leeds"], region.hub
+    shutil.copy(region.sites["york"].folder / "keyring.toml", hub.folder / "stolen.toml")
+    region.keys("issue", "stolen.toml", "server-1", "--role", "server")
+    hub.dialled = leeds.addresses
+    hub.server(region.model.url)
+    robot = leeds.robot()
+    assert wait_for(lambda: "belongs to another keyring" in leeds.said("relay-0"), 30)
+    assert robot.metres() == 0
+    region.pool(1)
+    robot.drives()
+
+
+def test_one_archive_keeps_each_sites_logs_apart(make_region):
+    region = make_region("leeds")
+    hub, port = region.hub, free_port()
+    hub.write("archive.toml", 'hardware = "pretend"\nfolder = "archive"\nkeyring = "region"\n'
+                              f'listen = "0.0.0.0:{port}"')
+    archive = hub.spawn("archive", LEASH, "archive", "archive.toml")
+    need(wait_for(lambda: "listens" in hub.said("archive"), 30), hub.said("archive"))
+    region.add("york")
+    archive.send_signal(signal.SIGHUP)
+    region.pool(2)
+    robots = {name: site.robot(log=f'archive = "{site.hub_host}:{port}"')
+              for name, site in region.sites.items()}
+
+    def is_archived(name):
+        robots[name].drives().exit()
+        sent = {file.name for file in hub.folder.glob(f"archive/{name}/robot-1/*.leashlog")}
+        robots[name].start()
+        return sent and sent <= {file.name for file in robots[name].log.glob("*.leashlog")}
+
+    for name in robots:
+        assert wait_for(lambda: is_archived(name), 30), hub.said("archive")
+
+
+def test_a_pool_grows_from_nothing_and_only_lost_capacity_is_a_finding(make_region):
+    region = make_region("leeds")
+    page = region.watch()
+    robot = region.sites["leeds"].robot()
+
+    def wanted():
+        series = [slots for name, slots in metrics(page).items()
+                  if name.startswith("leash_fleet_slots_wanted")]
+        return sum(series) if series else None
+
+    assert wait_for(lambda: wanted() == 1, 30)
+    drained, killed, _ = region.pool(3)
+    robot.drives()
+    assert region.says("none", "3 servers")
+    drained.terminate()
+    assert region.says("none", "2 servers")
+    killed.kill()
+    assert region.says("capacity_lost", "zone has lost 1 of its 2 slots")
+    region.replica("pod-new")
+    assert region.says("none", "2 servers")
+    robot.exit()
+    assert wait_for(lambda: wanted() == 0, 30)
+
+
+def test_keys_that_would_widen_or_narrow_a_node_by_mistake_are_refused(make_site):
+    hub = make_site(relays=0)
+    (hub.folder / "region").mkdir()
+
+    def keys(*words):
+        done = hub.leash("keys", *words)
+        return done.stdout if done.returncode == 0 else f"refused: {done.stderr}"
+
+    for name in "abc":
+        keys("init", f"region/{name}.toml")
+        assert "names no site" in keys("list", "region")
+        assert f"Site {name}" in keys("site", f"region/{name}.toml", "--relay", "127.0.0.1:1",
+                                      "--planned-slots", 2)
+    assert "at most 1" in keys("site", "region/a.toml", "--reserved-slots", 2, "--max-slots", 1)
+    assert "belongs to one site" in keys("issue", "region", "picker", "--role", "robot")
+    keys("issue", "region/a.toml", "own", "--role", "server")
+    assert "one site's own" in keys("issue", "region", "own")
+    assert "for a, b." in keys("issue", "region", "own", "--site", "a", "--site", "b")
+    assert "for a, b." in keys("issue", "region", "own")
+    assert "name the folder" in keys("issue", "region/a.toml", "own")
+    assert "for c." in keys("issue", "region", "own", "--site", "c")
+    keys("revoke", "region", "own", "--keep-newest")
+    assert "valid" not in keys("list", "region/a.toml")
+    assert "valid; shared" in keys("list", "region/c.toml")
+
+    keys("issue", "region", "zone", "--role", "pool")
+    whole = (hub.folder / "zone.key").read_text()
+    hub.write("server.toml", 'key = "zone.key"\n[model]\n'
+                             f'url = "{Kserve(slow(0, steady(0.5))).url}"\n{SMALL}')
+    assert hub.leash("server", "server.toml", "--check").returncode == 0
+    hub.write("zone.key", whole[:whole.index('  {name = "c"')])
+    assert hub.leash("server", "server.toml", "--check").returncode == 2
+
+    shutil.copy(hub.folder / "region/a.toml", hub.folder / "region/d.toml")
+    keys("site", "region/d.toml", "--name", "d")
+    assert "the same secret" in keys("issue", "region", "zone")

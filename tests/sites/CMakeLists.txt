@@ -1,0 +1,1 @@
+leash_test(sites leash_sim leash_audit leash_log_rig leash_rig)

@@ -1,0 +1,45 @@
+// Simulated sites that share a pool.
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+// Each of two sites has 12 robots, which need about 5 of the 10 slots.
+Simulated sharing(std::string_view keys_of_calm, int more_robots, std::string_view faults = "") {
+  return Simulated(fmt::format(R"(
+    warmup_s = 10
+    duration_s = 15
+    limits.expire_after_ms = 1500
+    faults = [{}]
+    places = [{{name = "calm" {}}}, {{name = "busy", planned_slots = 5}}, {{name = "zone", relays = 0}}]
+    paths = [{{between = ["calm", "zone"], round_trip_ms = 6}}, {{between = ["busy", "zone"], round_trip_ms = 6}}]
+    robots = [{{name = "few", place = "calm", count = 12, trip_m = [99]}},
+              {{name = "many", place = "busy", count = {}, weight = 8, trip_m = [99]}}]
+    servers = [{{place = "zone", count = 10}}])",
+                               faults, keys_of_calm, 12 + more_robots));
+}
+
+double metres_at(const Simulated& run, const std::string& site) {
+  return run.report.places.at(site).metres;
+}
+
+TEST(Sites, OnesBurstOfHeavyRobotsCostsAnotherLittle) {
+  const std::string keys = ", planned_slots = 5";
+  EXPECT_GT(metres_at(sharing(keys, 36), "calm"), 0.85 * metres_at(sharing(keys, 0), "calm"));
+}
+
+TEST(Sites, AReserveAndACapMoveASitesShare) {
+  const double plain = metres_at(sharing(", planned_slots = 1", 36), "calm");
+  EXPECT_GT(metres_at(sharing(", planned_slots = 1, reserved_slots = 6", 36), "calm"), 1.3 * plain);
+  EXPECT_LT(metres_at(sharing(", planned_slots = 5, max_slots = 1", 36), "calm"), 0.75 * plain);
+}
+
+TEST(Sites, AStandbyInheritsTheSlotsOfItsOwnSitesRelay) {
+  const std::string keys = ", planned_slots = 5";
+  const Simulated run = sharing(keys, 36, "{kind = 'kill', target = 'calm-relays:0', at_s = 15}");
+  EXPECT_GE(run.report.relay_moves, 12);
+  EXPECT_GT(metres_at(run, "calm"), 0.85 * metres_at(sharing(keys, 36), "calm"));
+}
+
+}  // namespace
+}  // namespace leash::sim
