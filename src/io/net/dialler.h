@@ -48,6 +48,7 @@ class Dialler {
   };
 
   void note_failure(const Dial& dial);
+  bool take_address(const Address& address, LinkId link);
   void release_address(Dial& dial);
   NodeKey next_key(const Dial& dial);
 
