@@ -21,8 +21,6 @@ constexpr double kLevelsAlike = 0.05;
 constexpr double kMovedInARound = 0.5;
 // A site that is owed a slot keeps it for about 3.5 s, which is enough to drive a few metres.
 constexpr double kLeastTurn = 0.3;
-// A slot that nobody else is owed should be found first, if there is one.
-constexpr double kTurnsComeLast = 0.25;
 // Until the robots of a relay that has gone are at its standby, that relay seems to want nothing.
 constexpr Duration kTakeoverTakes = 700ms;
 constexpr int kMostSlotsWeighed = 256;
@@ -93,8 +91,7 @@ double chance_between_sites(Instant now, const Borrower* holder, const Borrower&
   if (holder == nullptr) return gained_while([](const Plea& plea) { return plea.beats({}); });
 
   const auto is_owed = [](const Plea& plea) { return plea.kind == Plea::Kind::kOwed; };
-  const double by_turns =
-      has_had_its_turn(*holder->site, *asker.site) ? kTurnsComeLast * gained_while(is_owed) : 0;
+  const double by_turns = has_had_its_turn(*holder->site, *asker.site) ? gained_while(is_owed) : 0;
   if (!holder->knows_its_loan() || now - kTakeoverTakes < holder->site->bereaved) return by_turns;
 
   const Plea asked = plea_of(asker, 0);
