@@ -23,9 +23,11 @@ void Lease::take(const Order& order) {
   instruction_ = order.instruction;
   chained_ = order.chained;
   shut_down_ = order.shut_down;
-  if (!order.durable) return;
-  std::shift_right(pending_.begin(), pending_.end(), 1);
-  pending_.front() = order.durable;
+  for (const std::optional<Schedule>* schedule : {&order.fallback, &order.durable}) {
+    if (!*schedule) continue;
+    std::shift_right(pending_.begin(), pending_.end(), 1);
+    pending_.front() = *schedule;
+  }
 }
 
 void Lease::drop_instruction() {
@@ -50,6 +52,7 @@ std::optional<Refusal> Lease::objection(const Schedule& schedule, const Senses& 
 void Lease::start(const Schedule& schedule) {
   running_ = schedule;
   ramp_tick_ = running_.eased ? running_.rest_tick : running_.brake_tick;
+  if (running_.blend > 0ms) ++ramp_tick_;
 }
 
 void Lease::forget_due(Tick tick) {
@@ -92,10 +95,17 @@ Command Lease::command(Tick tick, Velocity last, Velocity braked) const {
 // that there is.
 bool Lease::has_room_for(Tick tick, Velocity speed) const {
   const Tick tail = running_.brake_tick;
-  const bool eased =
-      follows_schedule(tail) && running_.at(tail) != brake(limits_, running_.at(tail - 1));
+  const bool eased = running_.eased && follows_schedule(tail) &&
+                     running_.at(tail) != brake(limits_, running_.at(tail - 1));
   return !eased || is_no_faster(speed, loosest_ease_at(limits_, running_, tick));
 }
+
+Duration Lease::blend_by(Tick tick) const {
+  const Tick tail = running_.brake_tick;
+  return tick >= tail && follows_schedule(tail) ? running_.blend : 0ms;
+}
+
+bool Lease::blends_on(Tick tick) const { return follows_schedule(tick) && blend_by(tick) > 0ms; }
 
 Tick Lease::end_after(Tick tick) const {
   return std::min({ramp_tick_, running_.brake_tick, tick + 1});

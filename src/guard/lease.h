@@ -13,8 +13,9 @@ namespace leash::guard {
 
 class Lease {
  public:
-  // The log syncs one schedule at a time, so more than two seldom wait. The oldest gives way.
-  static constexpr std::size_t kMaxPending = 3;
+  // The log syncs one plan at a time, so more than two seldom wait, with two schedules each at
+  // most. The oldest gives way.
+  static constexpr std::size_t kMaxPending = 4;
   using Pending = std::array<std::optional<Schedule>, kMaxPending>;  // Newest first.
 
   explicit Lease(const Limits& limits) : limits_(limits) {}
@@ -41,6 +42,9 @@ class Lease {
   [[nodiscard]] bool has_room_for(Tick tick, Velocity speed) const;
   // The first tick without a lease, if no plan drives after that one.
   [[nodiscard]] Tick end_after(Tick tick) const;
+  // How far into that first tick the lease has lasted, if a blend has been commanded by this one.
+  [[nodiscard]] Duration blend_by(Tick tick) const;
+  [[nodiscard]] bool blends_on(Tick tick) const;
 
   // The last one to start.
   [[nodiscard]] const Schedule& running() const { return running_; }

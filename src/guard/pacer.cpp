@@ -70,7 +70,10 @@ bool Pacer::has_time_to_start(const Schedule& schedule, Instant now) const {
 // A lease's last command must leave time for a stall, and then for a step of the brake.
 bool Pacer::runs_late(const Lease& lease, Instant now) const {
   const Schedule& running = lease.running();
-  if (!arrives_in_time(now, 0ms) || is_too_soon(now, running.at(tick_))) return true;
+  if (is_too_soon(now, running.at(tick_))) return true;
+  // However late in its tick, a blend is no faster than a base that has braked by itself.
+  if (lease.blends_on(tick_)) return false;
+  if (!arrives_in_time(now, 0ms)) return true;
   if (tick_ >= running.brake_tick) return false;
   if (limits_.base.only_times_out()) return now > fresh_until(running, false);
   return now + kLongestStall + kQuarter > running.expires;
@@ -120,6 +123,7 @@ void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
   if (next.source != Source::kStop) report.schedule = lease.running().id;
   report.command = last_ = next;
   decided_at_ = now;
+  renewed_ = false;
   due_at_ = std::max(report.not_before, grid_.start_of(tick_));
   if (report.froze()) due_at_.reset();
 
@@ -168,7 +172,7 @@ Instant Pacer::accept_by(const Lease& lease, const Command& next, const Report& 
   const bool starts = report.started;
   Instant by = std::min(next.valid_until, next_tick_at());
   if (starts) by = std::min(by, lease.running().captured + limits_.accept_within);
-  if (last_.velocity == Velocity{}) return by;
+  if (last_.velocity == Velocity{} || lease.blends_on(tick_)) return by;
   // A step from a rise that the base never got may be no slower than what it holds.
   if (!lease.follows_schedule(tick_) && !report.sent_late)
     return std::min(by, holds_until_ + kTickPeriod - quarters * kQuarter);
@@ -204,7 +208,7 @@ Instant Pacer::send_by(const Lease& lease, const Command& next, bool starts) con
 
 // P3, if no plan drives after this tick.
 Instant Pacer::rest_due(const Lease& lease) const {
-  return grid_.start_of(lease.end_after(tick_)) + kStopWithin;
+  return grid_.start_of(lease.end_after(tick_)) + lease.blend_by(tick_) + kStopWithin;
 }
 
 void Pacer::sent(const Lease& lease, const Sending& sending, Instant now) {
@@ -249,5 +253,28 @@ void Pacer::unsent() {
 }
 
 bool Pacer::may_yet_leave() const { return lost_ && !unsent_; }
+
+bool Pacer::may_renew(Instant now) const {
+  if (renewed_ || sent_late_ || limits_.base.only_times_out()) return false;
+  return last_.valid_until < next_tick_at() + kSpareTime && last_.velocity != Velocity{} &&
+         now + timing_.time_on_link < last_.valid_until;
+}
+
+Command Pacer::renewal(FrameNumber frame) const {
+  return {.tick = tick_ + 1,
+          .velocity = last_.velocity,
+          .source = Source::kPlan,
+          .frame = frame,
+          .valid_until = next_tick_at() + kTickPeriod,
+          .accept_by = last_.valid_until,
+          .between_ticks = true};
+}
+
+void Pacer::renewed(bool surely) {
+  const Instant until = renewal({}).valid_until;
+  if (surely) holds_until_ = until;
+  rests_by_ = std::max(rests_by_, until + time_to_stop(limits_, last_.velocity));
+  renewed_ = true;
+}
 
 }  // namespace leash::guard

@@ -36,6 +36,12 @@ class Pacer {
   [[nodiscard]] bool may_yet_leave() const;
   void left_after_all(Instant left) { beat_.note_left(left); }
 
+  // A stall at the start of the next tick would let the base brake, and a renewal that is sent now
+  // can still prevent that.
+  [[nodiscard]] bool may_renew(Instant now) const;
+  [[nodiscard]] Command renewal(FrameNumber frame) const;
+  void renewed(bool surely);
+
   [[nodiscard]] Timing measured_timing() const { return beat_.timing(); }
   [[nodiscard]] Instant next_tick_at() const { return grid_.start_of(tick_ + 1); }
   [[nodiscard]] const Command& last() const { return last_; }
@@ -77,6 +83,7 @@ class Pacer {
   bool sent_late_ = false;
   bool lost_ = false;
   bool unsent_ = false;
+  bool renewed_ = false;  // Since `last_`.
   bool overdue_ = false;  // From the last command that it got, the base cannot rest in time.
 };
 

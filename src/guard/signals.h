@@ -15,12 +15,13 @@ namespace leash::guard {
 
 // From the control thread. Each carries the whole state, so any order makes up for a lost one.
 struct Order {
-  Epoch epoch{};                    // A change stops schedules from starting. A lease runs on.
-  InstructionId instruction{};      // A change also ends the lease,
-  std::uint32_t chained = 0;        // unless that is of one of this many instructions before it.
-  bool shut_down = false;           // Brake to rest, then command nothing ever again.
-  std::optional<Schedule> durable;  // Only once the log has synced it.
-  std::uint64_t cuts = 0;           // Of host::Tasks, as far as `instruction` has followed them.
+  Epoch epoch{};                     // A change stops schedules from starting. A lease runs on.
+  InstructionId instruction{};       // A change also ends the lease,
+  std::uint32_t chained = 0;         // unless that is of one of this many instructions before it.
+  bool shut_down = false;            // Brake to rest, then command nothing ever again.
+  std::optional<Schedule> durable;   // Only once the log has synced it.
+  std::optional<Schedule> fallback;  // Likewise. It is for the same tick, if that cannot start.
+  std::uint64_t cuts = 0;            // Of host::Tasks, as far as `instruction` has followed them.
 };
 
 struct Senses {

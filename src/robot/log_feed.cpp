@@ -11,8 +11,8 @@ namespace {
 
 constexpr int kCrowd = 256;
 constexpr Duration kNoteWithin = 5s;
-// By then a plan's batch has taken a hindrance along, or the robot stands.
-constexpr Duration kHindranceWithin = 500ms;
+// By then a plan's batch has taken a record along, or the robot stands.
+constexpr Duration kRidesWithin = 500ms;
 constexpr Duration kPromptPeriod = 100ms;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kAnchorPeriod = 60s;
@@ -31,6 +31,11 @@ bool is_step(Duration one, Duration other) {
 
 log::Record& LogFeed::add(Tick tick) {
   hurry();
+  return new_record(grid_.start_of(tick));
+}
+
+log::Record& LogFeed::confirm(Tick tick) {
+  if (!failing_) due_ = std::min(due_, grid_.start_of(tick) + kRidesWithin);
   return new_record(grid_.start_of(tick));
 }
 
@@ -74,7 +79,7 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   const bool was_ordered = std::exchange(ordered_to_stand_, log::is_an_order(reason));
   if ((was_ordered || ordered_to_stand_) && !closed_) prompt(now);
   if (reason != log::Hindrance::NONE && !closed_ && !failing_) {
-    due_ = std::min(due_, now + kHindranceWithin);
+    due_ = std::min(due_, now + kRidesWithin);
   }
 }
 

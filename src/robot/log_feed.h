@@ -22,6 +22,9 @@ class LogFeed {
 
   // To be synced at once, and never dropped.
   log::Record& add(Tick tick);
+  // Never dropped either, but what it says is among the candidates that durable records give. So it
+  // waits for the next plan's sync, which a sync of its own could hold up.
+  log::Record& confirm(Tick tick);
   // To be synced with the next batch, which an order from the robot's own software starts. In a
   // long outage it may replace the last of its kind, and then says so.
   log::Record& note(Instant now, log::Record::BodyCase kind);

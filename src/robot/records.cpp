@@ -73,6 +73,8 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   *out.mutable_steps() = steps_of(plan);
   out.set_slack_us(static_cast<std::uint32_t>(schedule.margins.slack.count()));
   out.set_lapse_us(static_cast<std::uint32_t>(schedule.margins.lapse.count()));
+  out.set_blend_us(static_cast<std::uint32_t>(schedule.blend.count()));
+  out.set_renews(schedule.renews);
   copy_named(plan, out);
   if (schedule.speed_limit.um_s != guard::kNoSpeedLimit) {
     out.set_speed_limit_um_s(schedule.speed_limit.um_s);

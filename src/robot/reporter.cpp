@@ -50,6 +50,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   const guard::Limits& limits = pilot_.settings().limits;
   profile.set_accept_within_us(wire::to_wire(limits.accept_within));
   profile.set_start_margin_us(wire::to_wire(guard::kSpareTime));
+  profile.set_blends(guard::blends(limits));
   profile.set_expire_after_us(wire::to_wire(guard::lease_length(limits)));
   profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
   profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));

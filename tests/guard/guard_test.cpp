@@ -298,9 +298,10 @@ TEST_F(GuardTest, OfTwoRefusalsTheNewerSchedulesIsReported) {
 
 TEST_F(GuardTest, WithTooManyWaitingTheOldestGivesWay) {
   get_going();
-  for (Tick ahead = 0; ahead < 4; ++ahead) give(schedule(11 + ahead, ahead));
+  for (Tick ahead = 0; ahead < 5; ++ahead) give(schedule(11 + ahead, ahead));
   guard_.take(order_);
-  for (const std::uint64_t frame : {10, 12, 13, 14}) EXPECT_EQ(command().frame, FrameNumber{frame});
+  for (const std::uint64_t frame : {10, 12, 13, 14, 15})
+    EXPECT_EQ(command().frame, FrameNumber{frame});
 }
 
 TEST_F(GuardTest, ANewEpochStopsSchedulesFromStartingAndLetsTheLeaseRun) {
@@ -617,26 +618,125 @@ TEST_F(ExpiryTest, AStepThatCouldNotWaitUntilThenIsShortenedAndMustComeBeforeThe
   run_out(1ms);
   tick();
   const Instant expiry = guard_.next_tick_at() + 1ms;
-  EXPECT_EQ(peek(with_time(guard_, 19ms)).step, 20ms);
-  EXPECT_EQ(peek(with_time(guard_, 20ms)).not_before, guard_.next_tick_at());
-  const Report report = peek(with_time(guard_, 19ms - 1us));
+  EXPECT_EQ(peek(with_time(guard_, 19ms, true)).step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 20ms, true)).not_before, guard_.next_tick_at());
+  const Report report = peek(with_time(guard_, 19ms - 1us, true));
   EXPECT_EQ(report.step, 15ms);
   EXPECT_EQ(report.not_before, expiry);
   EXPECT_EQ(report.command.value().accept_by, expiry + 15ms);
-  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms - 1us, with_time(guard_, 0ms)).step, 5ms);
-  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms, with_time(guard_, 0ms)).step, 10ms);
+  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms - 1us, with_time(guard_, 0ms, true)).step, 5ms);
+  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms, with_time(guard_, 0ms, true)).step, 10ms);
 }
 
 TEST_F(ExpiryTest, AStepThatIsShortenedForItsOwnSakeDoesNotWaitUntilThen) {
   run_out(7700us);
   tick();
-  EXPECT_EQ(peek(with_time(guard_, 10ms)).not_before, guard_.next_tick_at() + 5ms);
+  EXPECT_EQ(peek(with_time(guard_, 10ms, true)).not_before, guard_.next_tick_at() + 5ms);
 }
 
 TEST_F(ExpiryTest, ALastTickThatLeavesNoTimeForAStallAndAStepIsNotLeased) {
   run_out(1ms);
   EXPECT_EQ(Guard(guard_).tick(guard_.next_tick_at() + 4ms, kMoving).cut, Cut::kNone);
   EXPECT_EQ(tick(kMoving, 4001us).cut, Cut::kLate);
+}
+
+TEST_F(ExpiryTest, ABlendIsGivenHoweverLateInItsTickAndTheFullBrakeFollows) {
+  run_out(5ms);
+  tick();
+  EXPECT_EQ(peek(kStopPressed).step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 10ms - 1us)).cut, Cut::kLate);
+  const Command blend = tick(kMoving, 19ms).command.value();
+  EXPECT_EQ(blend.source, Source::kBrake);
+  EXPECT_EQ(blend.velocity, braked(limits_, kFlatOut, 15ms));
+  EXPECT_EQ(blend.accept_by, guard_.next_tick_at());
+  EXPECT_EQ(peek(kStopPressed).cut, Cut::kNone);
+  EXPECT_EQ(peek().step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 0ms)).step, 5ms);
+}
+
+class RenewalTest : public ExpiryTest {
+ protected:
+  static constexpr Senses kTakes{.takes_renewals = true};
+
+  // Runs the last tick of a lease, and gives a schedule for the next.
+  void join(Duration spare, bool renews = true, Timing timing = {}) {
+    run_out(spare);
+    EXPECT_TRUE(tick({kTakes, timing}).takes_renewals);
+    start_ = guard_.next_tick_at();
+    Order order = order_;
+    order.durable = schedule(12);
+    order.durable->renews = renews;
+    margins_.lapse = kSpareTime - spare;
+    order.fallback = schedule(12);
+    order.fallback->id = ScheduleId{99};
+    guard_.take(order);
+  }
+
+  Instant start_;
+};
+
+TEST_F(RenewalTest, RepeatsTheVelocityUntilTheEndOfTheNextPlansFirstTick) {
+  join(1ms);
+  const Command renewal = guard_.renewal(start_ - 10ms, kTakes).value();
+  EXPECT_TRUE(renewal.between_ticks);
+  EXPECT_EQ(renewal.tick, next_tick());
+  EXPECT_EQ(renewal.velocity, kFlatOut);
+  EXPECT_EQ(renewal.frame, FrameNumber{12});
+  EXPECT_EQ(renewal.accept_by, start_ + 1ms);
+  EXPECT_EQ(renewal.valid_until, start_ + 20ms);
+}
+
+TEST_F(RenewalTest, OnlyOneThatSurelyArrivedLetsTheScheduleWithNoLapseStart) {
+  join(1ms);
+  guard_.renewed(false);
+  EXPECT_FALSE(guard_.renewal(start_, kTakes));
+  EXPECT_EQ(peek().schedule, ScheduleId{99});
+  guard_.renewed(true);
+  EXPECT_EQ(tick(kTakes, 19ms).schedule, ScheduleId{12});
+  while (peek().command.value().source == Source::kPlan) tick(kTakes);
+  EXPECT_TRUE(guard_.may_renew(guard_.next_tick_at() - 1ms));
+}
+
+TEST_F(RenewalTest, AFreezeAfterOneThatMayHaveArrivedIsWaitedOut) {
+  join(1ms);
+  guard_.renewed(false);
+  EXPECT_FALSE(Guard(guard_).tick(start_ + 270ms - 1us, kAtRest).command);
+  EXPECT_TRUE(Guard(guard_).tick(start_ + 270ms, kAtRest).command);
+}
+
+TEST_F(RenewalTest, IsNotSentWithNoTimeForTheLink) {
+  join(3ms, true, {.time_on_link = 2ms});
+  EXPECT_TRUE(guard_.renewal(start_ + 999us, kTakes));
+  EXPECT_FALSE(guard_.renewal(start_ + 1ms, kTakes));
+}
+
+TEST_F(RenewalTest, IsNotSentForAScheduleThatWouldNotStart) {
+  join(1ms);
+  EXPECT_FALSE(guard_.renewal(start_, kStopPressed));
+}
+
+TEST_F(RenewalTest, IsNotSentUnlessTheLogAllowsForIt) {
+  join(1ms, false);
+  EXPECT_FALSE(guard_.renewal(start_, kTakes));
+}
+
+TEST_F(RenewalTest, IsNotSentWhereAStallWouldDoNoHarm) {
+  join(kSpareTime);
+  EXPECT_FALSE(guard_.may_renew(start_));
+}
+
+TEST_F(RenewalTest, IsNotSentToABaseThatTakesNoneOrMayLackTheLastCommand) {
+  run_out(5ms);
+  const auto may_renew = [&](Senses senses, Duration took) {
+    Guard guard = guard_;
+    const Instant now = guard.next_tick_at();
+    guard.tick(now, senses);
+    guard.sent(now + took);
+    return guard.may_renew(now + 21ms);
+  };
+  EXPECT_TRUE(may_renew(kTakes, 20ms));
+  EXPECT_FALSE(may_renew(kTakes, 21ms));
+  EXPECT_FALSE(may_renew(kMoving, 0ms));
 }
 
 class TimeoutBaseTest : public GuardTest {
@@ -797,6 +897,18 @@ TEST_F(TimeoutBaseTest, NoCommandIsSentFromWhichItCouldNotRestInTime) {
   EXPECT_EQ(peek({kMoving, {.time_to_send = 19ms}}).send_by, guard_.next_tick_at() + kTickPeriod);
 }
 
+TEST_F(TimeoutBaseTest, The300MsCountFromTheExpiryOnlyAfterABlend) {
+  get_going();
+  const Schedule running = schedule(11, 0, 395ms);
+  give(running);
+  run_until(running.brake_tick - 1);
+  for (int ticks = 0; ticks < 4; ++ticks, tick()) {
+    EXPECT_EQ(peek().send_by, guard_.next_tick_at() + 8ms);
+    EXPECT_EQ(peek(kStopPressed).send_by, guard_.next_tick_at() + 8ms);
+  }
+  EXPECT_EQ(speed_.linear_um_s, 820'000);
+}
+
 TEST_F(TimeoutBaseTest, TheBrakeGoesOnOnceAFrozenWriteHasPutItsTimeoutPast300Ms) {
   get_going();
   const Instant began = guard_.next_tick_at();
@@ -879,9 +991,9 @@ TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
   const Schedule running = get_going();
   run_until(running.brake_tick);
   EXPECT_EQ(tick(kMoving, kTickPeriod).step, 2 * kTickPeriod);
-  EXPECT_EQ(speed_, running.at(running.brake_tick + 1));
+  EXPECT_EQ(speed_, braked(limits_, kFlatOut, 40ms));
   tick(kMoving, kTickPeriod);
-  EXPECT_EQ(speed_, running.at(running.brake_tick + 3));
+  EXPECT_EQ(speed_, braked(limits_, kFlatOut, 80ms));
 }
 
 class LongTimeoutTest : public GuardTest {

@@ -35,6 +35,38 @@ TEST(Schedule, RampsUpThenBrakesToRest) {
   EXPECT_EQ(schedule.at(10'000), Velocity{});
 }
 
+TEST(Blend, TheTickInWhichALeaseExpiresBrakesOnlyFromThen) {
+  const Schedule schedule = from_tick(20, {}, kGrid.origin + 15ms).value();
+  EXPECT_EQ(schedule.blend, 15ms);
+  EXPECT_EQ(schedule.brake_tick, 25);
+  EXPECT_EQ(schedule.at(25), (Velocity{130'000, 270'000}));
+  EXPECT_EQ(schedule.at(26), (Velocity{50'000, 150'000}));
+  EXPECT_EQ(from_tick(20, {}, kGrid.origin + 15ms, Steps({-1'000'000, 0})).value().at(25),
+            (Velocity{-130'000, 0}));
+}
+
+TEST(Blend, NeedsAMillisecondAndTheFullBrake) {
+  EXPECT_EQ(from_tick(20, {}, kGrid.origin + 1ms).value().blend, 1ms);
+  EXPECT_EQ(from_tick(20, {}, kGrid.origin + 999us).value().blend, 0ms);
+  EXPECT_EQ(from_tick(20, {.stop_within_um = 1}, kGrid.origin + 15ms).value().blend, 0ms);
+  EXPECT_EQ(from_tick(20, {}, kGrid.origin + 15ms, Steps({})).value().blend, 0ms);
+}
+
+Schedule last_tick_of(Velocity wanted, Velocity from, SpeedLimit limit = {}) {
+  return make_schedule({}, kGrid, Steps(wanted).plan(1), kGrid.origin + 15ms, 24, from, limit)
+      .value();
+}
+
+TEST(Blend, IsNoFasterThanAPlanThatWasSlowing) {
+  EXPECT_EQ(last_tick_of({870'000, -1}, kFlatOut).at(25), (Velocity{870'000, 1'260'000}));
+  EXPECT_EQ(last_tick_of({-500'000, 500'000}, {100'000, 500'000}).at(25), (Velocity{0, 470'000}));
+}
+
+TEST(Blend, IsOnlyForASpeedThatIsUnderItsLimit) {
+  EXPECT_EQ(last_tick_of(kFlatOut, {1'000'000, 0}, {900'000}).at(25).linear_um_s, 840'000);
+  EXPECT_EQ(last_tick_of(kFlatOut, {1'000'000, 0}, {900'001}).at(25).linear_um_s, 900'000);
+}
+
 TEST(Schedule, SlackSlowsEachRiseAndNoBrake) {
   const Schedule schedule =
       make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, 20, {}, {}, {.slack = 5ms}).value();

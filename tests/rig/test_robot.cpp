@@ -21,6 +21,7 @@ TestRobot::TestRobot(Switchboard& board, const std::string& name, const guard::L
     : port(board.add(name, wire::Role::kRobot)),
       grid{board.now()},
       motors(limits, grid),
+      takes_renewals(limits.base.timeout == 0ms),
       board_(board),
       loop_(board.now(), limits, std::nullopt, *this),
       robot_(board.now(), {name, kBoot, limits, grid}, relays, *this, port, stable_hash(name)),
@@ -89,6 +90,7 @@ void TestRobot::on_datagram(Instant now, LinkId link, std::string_view datagram)
 
 void TestRobot::on_timer(Instant now) {
   if (unsent_) return finish_tick(now);
+  if (std::exchange(nudged_, false)) return tick();
   if (!loop_.report().ended && now >= loop_.wake_at()) return tick();
   if (now >= synced_at_) return finish_sync(now);
   if (frame_period > 0s && now >= next_frame_) {
@@ -101,6 +103,7 @@ void TestRobot::on_timer(Instant now) {
 
 Instant TestRobot::next_timer() const {
   if (unsent_) return frozen_until_;
+  if (nudged_) return std::max(board_.now(), frozen_until_);
   const Instant next = std::min({loop_.report().ended ? kNever : loop_.wake_at(), synced_at_,
                                  frame_period > 0s ? next_frame_ : kNever, robot_.next_timer()});
   return std::max(next, frozen_until_);
@@ -108,6 +111,7 @@ Instant TestRobot::next_timer() const {
 
 bool TestRobot::order(const guard::Order& order) {
   if (!orders_blocked) loop_.take(order);
+  nudged_ |= order.durable && loop_.listens(board_.now());
   return !orders_blocked;
 }
 
@@ -125,7 +129,8 @@ guard::Senses TestRobot::sense() {
           .local_stop = local_stop,
           .speed_limit_um_s = speed_limit_um_s,
           .only_held = only_held,
-          .pins = pins};
+          .pins = pins,
+          .takes_renewals = takes_renewals};
 }
 
 void TestRobot::tick() {
@@ -147,6 +152,7 @@ void TestRobot::finish_tick(Instant now) {
 }
 
 void TestRobot::send(const guard::Command& command) {
+  if (command.between_ticks) return renew(command);
   const guard::Report& report = loop_.report();
   if (command.source == guard::Source::kPlan && !is_durable(command)) {
     broken_.push_back(fmt::format("P5: tick {} ran before it was durable", report.tick));
@@ -160,6 +166,15 @@ void TestRobot::send(const guard::Command& command) {
   if (lost_) return;
   motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s,
               board_.now() - decided_at_);
+}
+
+void TestRobot::renew(const guard::Command& command) {
+  if (!is_durable(command) || local_stop) {
+    broken_.push_back(fmt::format("no durable plan could renew for tick {}", command.tick));
+  }
+  renewed_at.emplace(command.tick, board_.now());
+  lost_ = loses_renewals;
+  if (!lost_) motors.take(board_.now(), command, local_stop, speed_limit_um_s, 0ms);
 }
 
 std::optional<Instant> TestRobot::left_at() { return lost_ ? std::optional(kNever) : std::nullopt; }
@@ -176,8 +191,11 @@ bool TestRobot::is_durable(const guard::Command& command) const {
   return std::any_of(synced.rbegin(), synced.rend(), [&](const log::Batch& batch) {
     return std::any_of(batch.records().begin(), batch.records().end(), [&](const auto& record) {
       if (!record.has_schedule()) return false;
-      const log::Course course(record.schedule());
-      return says(course.at(command.tick), command);
+      const log::Schedule& logged = record.schedule();
+      if (!command.between_ticks) return says(log::Course(logged).at(command.tick), command);
+      return logged.renews() && logged.first_tick() == command.tick &&
+             FrameNumber{logged.frame()} == command.frame &&
+             Velocity{logged.from_linear_um_s(), logged.from_angular_urad_s()} == command.velocity;
     });
   });
 }

@@ -59,9 +59,12 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   Port& port;
   const guard::TickGrid grid;
   Motors motors;
+  bool takes_renewals;
+  bool loses_renewals = false;  // And says so.
   io::MemoryDisk disk;
   std::vector<log::Batch> synced;
   std::map<Tick, Instant> sent_at;
+  std::map<Tick, Instant> renewed_at;  // Before that tick.
   std::function<Duration()> sync_time = [] { return 1ms; };
   Duration frame_period = 0s;   // Zero: the camera takes no frames by itself.
   std::size_t frame_bytes = 0;  // At least.
@@ -84,6 +87,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   std::optional<Instant> left_at() override;
 
   void tick();
+  void renew(const guard::Command& command);
   void finish_tick(Instant now);
   void finish_sync(Instant now);
   [[nodiscard]] bool is_durable(const guard::Command& command) const;
@@ -95,6 +99,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   std::optional<log::Batch> syncing_;
   Instant synced_at_ = kNever;
   Instant decided_at_;
+  bool nudged_ = false;
   bool unsent_ = false;
   bool lost_ = false;
   Duration send_delay_{};

@@ -62,7 +62,7 @@ guard::Senses CheckedBase::sense() {
 
 void CheckedBase::send(const guard::Command& command) {
   base_.send(command);
-  check_.on_command(clock_.now(), command.velocity, command.source);
+  if (!command.between_ticks) check_.on_command(clock_.now(), command.velocity, command.source);
 }
 
 }  // namespace leash::host

@@ -19,10 +19,11 @@ class MotorBase {
   [[nodiscard]] virtual log::Hindrance::Reason stop_reason() const {
     return log::Hindrance::LOCAL_STOP;
   }
-  // At most once a tick.
+  // At most once a tick, and once more before it if the base `takes_renewals`.
   virtual void send(const guard::Command& command) = 0;
   // For a base whose send() only hands the command to another thread: when the last one really
-  // left, or a time past its deadline if it has not. Asked at the start of the next tick.
+  // left, or a time past its deadline if it has not. Asked at the start of the next tick,
+  // and before a renewal.
   virtual std::optional<Instant> left_at() { return std::nullopt; }
 };
 

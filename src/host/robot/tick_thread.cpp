@@ -34,9 +34,18 @@ MotorLoop TickThread::begin(const guard::Limits& limits, std::optional<Instant> 
   return loop;
 }
 
+bool TickThread::order(const guard::Order& order) {
+  if (!orders_.push(order)) return false;
+  if (order.durable) ordered_.give();
+  return true;
+}
+
 void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
   while (!stop.stop_requested() && !loop.report().ended) {
-    clock_.sleep_until(loop.wake_at());
+    const Instant now = clock_.now();
+    const bool ordered = loop.listens(now) && ordered_.wait_for(loop.wake_at() - now);
+    if (!ordered) clock_.sleep_until(loop.wake_at());
+    ordered_.forget();
     if (reports_.write_available() == 0) {
       doorbell_.ring();
       clock_.sleep_until(clock_.now() + kTickPeriod);

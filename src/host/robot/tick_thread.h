@@ -1,4 +1,5 @@
 // Runs the MotorLoop. It never allocates, takes a lock or waits for anything but its clock.
+// An order can only end that wait early.
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
@@ -9,6 +10,7 @@
 #include "base/result.h"
 #include "host/robot/doorbell.h"
 #include "host/robot/motor_loop.h"
+#include "host/robot/nudge.h"
 #include "host/unforked.h"
 #include "io/clock.h"
 
@@ -25,7 +27,7 @@ class TickThread {
   [[nodiscard]] guard::TickGrid grid() const { return grid_; }
 
   // False if there is no room.
-  bool order(const guard::Order& order) { return orders_.push(order); }
+  bool order(const guard::Order& order);
   bool take_report(guard::Report& report) { return reports_.pop(report); }
   // The system granted it real-time priority.
   [[nodiscard]] bool urgent() const { return urgent_; }
@@ -48,6 +50,7 @@ class TickThread {
   Doorbell& doorbell_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
+  Nudge ordered_;
   bool unlisting_ = false;
   Tick unlisted_misses_ = 0;
   // The thread sets these before it has begun.

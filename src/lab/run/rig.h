@@ -41,7 +41,7 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
   }
 
   guard::Senses sense() override {
-    guard::Senses senses = keeper_ ? keeper_->sense() : guard::Senses{look().at_rest()};
+    guard::Senses senses = keeper_ ? keeper_->sense() : look().senses();
     senses.speed_limit_um_s =
         station_.scenario.speed_limit_um_s(station_.node, station_.site.clock.now());
     return senses;

@@ -48,6 +48,10 @@ class Body {
   [[nodiscard]] Duration now() const { return now_; }
   [[nodiscard]] Motion motion() const { return {pose_at(now_), velocity_at(now_)}; }
   [[nodiscard]] bool at_rest() const { return velocity_at(now_) == Velocity{}; }
+  // What a base with no keeper tells its board.
+  [[nodiscard]] guard::Senses senses() const {
+    return {.base_at_rest = at_rest(), .takes_renewals = base_.kind == BaseSpec::Kind::kDeadlines};
+  }
   // Only for a keeper.
   [[nodiscard]] const Firmware& firmware() const { return *firmware_; }
   // From 1. It is 0 while the robot dwells.
