@@ -37,8 +37,9 @@ def measure(site: Any, flags: argparse.Namespace) -> str:
 
     try:
         site.server(rig.Kserve(rig.slow(flags.model_ms / 1e3, rig.steady(0.5))).url, slots=8)
+        budget = f"images_gb_a_day = {flags.images_gb_a_day}" if flags.images_gb_a_day else ""
         robot = site.robot(setup=CAMERA, limits=f"expire_after_ms = {flags.expire_ms}",
-                           log=f"keep_days = 1\nimages_mb = {flags.images_mb}").drives()
+                           log=f"keep_days = 1\nimages_mb = {flags.images_mb}\n{budget}").drives()
         if flags.parked:
             robot.do('robot.set_instruction("")')
         time.sleep(8)
@@ -57,6 +58,7 @@ def main() -> None:
     parser.add_argument("--model-ms", type=int, default=350)
     parser.add_argument("--expire-ms", type=int, default=500)
     parser.add_argument("--images-mb", type=int, default=64)
+    parser.add_argument("--images-gb-a-day", type=float)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--parked", action="store_true")
     flags = parser.parse_args()

@@ -14,6 +14,8 @@ constexpr std::uint64_t kFiles = 8;
 constexpr std::uint64_t kSmallestFileBytes = 4096;
 // With less than this the robot is about to halt, so the newest file goes too.
 constexpr std::uint64_t kLastRoomBytes = 400'000;
+// What ext4 adds to a sync of a file that has grown, as bench/card_writes.py shows.
+constexpr std::uint64_t kBytesForSync = 32'000;
 constexpr std::string_view kImageExtension = ".leashimg";
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
@@ -56,7 +58,7 @@ Result<> ImageRing::add(Image image) {
   if (written) written = file_->append(block);
   if (written) {
     room_in_file_ -= block.size();
-    unsynced_ = true;
+    bytes_sent_ += block.size() + (std::exchange(unsynced_, true) ? 0 : kBytesForSync);
   } else {
     file_.reset();
   }

@@ -29,6 +29,8 @@ class ImageRing {
   Result<> sync();
   // Shrinks it if the disk is nearly full. Fails if `bytes` more still would not fit.
   Result<> leave_room(std::uint64_t bytes);
+  // About what the card has been sent for it, with the file system's own writes.
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
   Result<> open_file();
@@ -37,6 +39,7 @@ class ImageRing {
   std::uint64_t bytes_;
   std::unique_ptr<io::File> file_;
   std::uint64_t room_in_file_ = 0;
+  std::uint64_t bytes_sent_ = 0;
   std::uint64_t goal_ = 0;             // The digest of the last one in the file.
   std::size_t files_left_ = SIZE_MAX;  // At most. It spares listing the folder.
   bool unsynced_ = false;

@@ -14,6 +14,7 @@
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/address.h"
+#include "log/image_budget.h"
 #include "log/images.h"
 #include "log/outline.h"
 #include "retention/archiver.h"
@@ -50,15 +51,21 @@ CustodySettings read_custody_settings(config::Table log) {
     log.refuse("images_mb",
                fmt::format("must be 0 or at least {}", log::kMinRingBytes / 1'000'000));
   }
+  if (log.has("images_gb_a_day")) {
+    settings.image_bytes_a_day = 1e9 * log.number("images_gb_a_day", 1, {0.01, 1e4});
+  }
   return settings;
 }
 
 std::string describe(const CustodySettings& settings) {
   const std::string archived =
       fmt::format(" and only once the archive at {} has confirmed them", settings.archive);
-  return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images",
+  const std::string budget =
+      fmt::format(", which take {:g} GB of writes a day at most", settings.image_bytes_a_day / 1e9);
+  return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images{}",
                      settings.keep.count(), settings.archive.empty() ? "" : archived,
-                     settings.image_bytes / 1'000'000);
+                     settings.image_bytes / 1'000'000,
+                     std::isinf(settings.image_bytes_a_day) ? "" : budget);
 }
 
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
@@ -131,6 +138,7 @@ void Custodian::set_key(const io::NodeKey& key) {
 void Custodian::write_images(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-images");
   log::ImageRing ring(disk_, settings_.image_bytes);
+  log::ImageBudget budget(io::system_clock().now(), settings_.image_bytes_a_day);
   const auto check = [&](const Result<>& done) {
     if (!done) warn("cannot keep images: " + done.error().message);
   };
@@ -141,7 +149,10 @@ void Custodian::write_images(const std::stop_token& stop) {
     stopping = stop.stop_requested();
     std::vector<log::Image> images = std::exchange(images_, {});
     lock.unlock();
-    for (log::Image& image : images) check(ring.add(std::move(image)));
+    for (log::Image& image : images) {
+      if (!budget.allows_another(io::system_clock().now(), ring.bytes_sent())) break;
+      check(ring.add(std::move(image)));
+    }
     if (stopping || std::chrono::steady_clock::now() >= sync_at) {
       check(ring.sync());
       std::ignore = ring.leave_room(0);  // On a full disk no plan is admitted, so no image comes.

@@ -1,6 +1,7 @@
 // All that a robot does with its log besides writing it: images, the archive, and deleting.
 #pragma once
 
+#include <cmath>
 #include <condition_variable>
 #include <cstdint>
 #include <filesystem>
@@ -25,6 +26,10 @@ struct CustodySettings {
   double bytes_per_s = 64'000;
   std::chrono::days keep{};
   std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
+  // Images are left out to keep within this. Without a budget they wear the card by up to 22 GB a
+  // day. There is none by default, since an incident may need any one image. Set one on an SD card
+  // (journal/bugs/card-wear-understated.md).
+  double image_bytes_a_day = HUGE_VAL;
   // Between calls, give or take half. So even with one that fails, the archive is a minute behind.
   Duration period = 20s;
   Duration last_call_within = 10s;

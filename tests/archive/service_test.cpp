@@ -281,6 +281,8 @@ TEST(CustodySettings, MustChooseWhenRecordsGo) {
   EXPECT_THAT(settings_of("[log]\nkeep_days = 0"), HasSubstr("robot.toml:2: log.keep_days"));
   EXPECT_THAT(settings_of("[log]\narchive = ''"), HasSubstr("robot.toml:2: log.archive"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_mb = 2"), HasSubstr("0 or at least 8"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_gb_a_day = 0"), HasSubstr("robot.toml:3"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_gb_a_day = 2.5"), HasSubstr("2.5 GB"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 7"), HasSubstr("records after 7 days of running,"));
   EXPECT_THAT(settings_of("[log]\narchive = 'a:1'"),
               HasSubstr("after 7 days of running and only once the archive at a:1"));

@@ -1,5 +1,6 @@
 #include "log/images.h"
 
+#include "log/image_budget.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 
@@ -37,6 +38,27 @@ TEST(ImageRing, StaysWithinItsBytesAcrossBootsAndKeepsTheNewest) {
     EXPECT_FALSE(index.find(BootId{1}, FrameNumber{frame}));
   }
   EXPECT_TRUE(has(index, image_of(2, 41)));
+}
+
+TEST(ImageBudget, SpreadsADaysBytesOverTheDayHoweverLongTheRobotStoodBefore) {
+  const Instant start(100h);
+  ImageBudget budget(Instant(), 2e9);
+  std::uint64_t sent = 0;
+  Instant last = start;
+  for (Instant now = start; now < start + 24h; now += 100ms) {
+    ASSERT_LE(now - last, now < start + 5min ? 100ms : 1200ms);
+    if (!budget.allows_another(now, sent)) continue;
+    sent += 24'000;
+    last = now;
+  }
+  EXPECT_NEAR(static_cast<double>(sent), 2e9, 24'000);
+}
+
+TEST(ImageBudget, ARestartBringsOnlyOneImageAndNoBudgetLeavesNoneOut) {
+  ImageBudget budget(Instant(), 2e9);
+  EXPECT_TRUE(budget.allows_another(Instant(), 0));
+  EXPECT_FALSE(budget.allows_another(Instant(1s), 24'000));
+  EXPECT_TRUE(ImageBudget(Instant(), HUGE_VAL).allows_another(Instant(), 1'000'000'000));
 }
 
 TEST(ImageRing, KeepsWhatWasSyncedThroughFailuresAndPowerLoss) {
