@@ -36,6 +36,8 @@ struct MotorCommand {
   RobotClock::time_point valid_until;
   // The command must be discarded if it reaches the controller after this, which is never later.
   RobotClock::time_point accept_by;
+  // It repeats the last command's speeds, with later deadlines. See takes_renewals().
+  bool renewal = false;
 };
 
 // Only the 50 Hz thread calls it, so no call may allocate, lock or wait. A fork() of the program
@@ -54,6 +56,11 @@ class MotorBase {
   // time past its `accept_by` if it has not. The robot then logs a missed tick and ends the
   // plan. It brakes a base that still drives under its timeout, unless that is at_rest().
   virtual std::optional<RobotClock::time_point> left_at() noexcept { return std::nullopt; }
+  // True lets send() be called once more between two ticks, with a renewal. That gains 3 to 8% in
+  // metres (journal/blend-and-renewal.md). It is off by default since the tick's own command may
+  // follow at once, and since left_at() or the return of send() must show when the controller
+  // really had it. Turn it on for a DeadlineMotorBase that meets both.
+  virtual bool takes_renewals() noexcept { return false; }
 };
 
 // Derive from this instead only if the motor controller itself obeys `valid_until` and `accept_by`.

@@ -64,8 +64,9 @@ Motors::Motors(io::Loop& loop, const Setup& setup, const host::Voice& voice,
       own_(setup.own) {}
 
 guard::Senses Motors::sense() {
-  guard::Senses senses =
-      keeper ? keeper->base().sense() : guard::Senses{.base_at_rest = own_->at_rest()};
+  guard::Senses senses = keeper ? keeper->base().sense()
+                                : guard::Senses{.base_at_rest = own_->at_rest(),
+                                                .takes_renewals = own_->takes_renewals()};
   if (senses.local_stop) stop_reason_ = keeper->base().stop_reason();
   if (stop.take()) {
     senses.local_stop = true;
@@ -79,7 +80,8 @@ void Motors::send(const guard::Command& command) {
   own_->send({.linear_m_s = command.velocity.linear_um_s / 1e6,
               .angular_rad_s = command.velocity.angular_urad_s / 1e6,
               .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch()),
-              .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch())});
+              .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch()),
+              .renewal = command.between_ticks});
 }
 
 std::optional<Instant> Motors::left_at() {

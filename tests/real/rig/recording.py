@@ -15,7 +15,7 @@ from .models import Kserve, steady
 from .robot import FRAME, HERE
 
 # As in recording_robot.cpp.
-COMMAND, LOSS, PAUSE, STALL = range(1, 5)
+COMMAND, LOSS, PAUSE, STALL, RENEWAL = range(1, 6)
 BEFORE_DECISION, BEFORE_WRITE, AFTER_WRITE = range(1, 4)
 ANY, RISING, FALLING, CRUISE = range(4)
 ENTRIES, ENTRY = 1 << 16, struct.Struct("8q")
@@ -50,6 +50,7 @@ def serve_as_told(site, seconds=0.1, slots=16):
 class RecordingRobot:
     """One boot, parked. `limits` go in its config. The other keywords shape its base:
 
+    renews=1                    it takes renewals
     says_left=1                 it answers left_at()
     hand_min_us, hand_max_us    it does too, and a command takes between these times to reach it
     """
@@ -90,8 +91,8 @@ class RecordingRobot:
             self.read.append(ENTRY.unpack_from(self.memory, at))
         return [entry[1:] for entry in self.read if entry[0] == kind]
 
-    def commands(self):
-        return [Command(*entry[:5]) for entry in self.entries(COMMAND)]
+    def commands(self, kind=COMMAND):
+        return [Command(*entry[:5]) for entry in self.entries(kind)]
 
     def speed(self):
         last = self.commands()[-1:]

@@ -46,7 +46,7 @@ Int option(const char* key, Int otherwise = 0) {
 }
 
 // The record is in the test's memory, so writing it never waits.
-enum Kind { kCommand = 1, kLoss, kPause, kStall };
+enum Kind { kCommand = 1, kLoss, kPause, kStall, kRenewal };
 struct Entry {
   std::atomic<Int> kind;
   Int values[7];
@@ -144,12 +144,14 @@ class Base : public leash::MotorBase {
     return left_ != 0 ? at(left_) : handed_.accept_by + std::chrono::microseconds(1);
   }
 
+  bool takes_renewals() noexcept override { return renews_; }
+
  private:
   void deliver() {
     const Int time = now(), until = micros(handed_.valid_until), by = micros(handed_.accept_by);
     const Int v = std::llround(handed_.linear_m_s * 1e6);
     const Int w = std::llround(handed_.angular_rad_s * 1e6);
-    note(kCommand, {time, v, w, until, by});
+    note(handed_.renewal ? kRenewal : kCommand, {time, v, w, until, by});
     if (timeout_ > 0 || time <= by) {
       lapses_ = timeout_ > 0 ? time + timeout_ : until;
       v_ = v;
@@ -175,6 +177,7 @@ class Base : public leash::MotorBase {
   const Int timeout_ = option("timeout_ms") * 1000;
   const Int hand_min_ = option("hand_min_us");
   const Int hand_max_ = option("hand_max_us");
+  const bool renews_ = option("renews") != 0;
   const bool says_left_ = hand_max_ > 0 || option("says_left") != 0;
   std::atomic<Int> v_ = 0, w_ = 0, lapses_ = 0, left_ = 0;
   Int sent_ = 0, sent_before_ = 0, handed_at_ = 0;
