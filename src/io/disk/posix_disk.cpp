@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <optional>
 #include <tuple>
@@ -76,7 +77,9 @@ class PosixFile final : public File {
     const std::size_t size = bytes.size();
     const bool whole = file_.write(bytes);
     written_ += static_cast<off_t>(size - bytes.size());
-    return whole ? Result<>() : cannot("write", path_);
+    if (!whole) return cannot("write", path_);
+    write_zeros_ahead();
+    return {};
   }
 
   Result<> sync() override {
@@ -89,10 +92,21 @@ class PosixFile final : public File {
   void reserve(std::uint64_t bytes) override {
     if (!check_in_place()) return;
     reserved_ = true;
-    ::fallocate(file_.number(), 0, 0, static_cast<off_t>(bytes));
+    const auto size = static_cast<off_t>(bytes);
+    if (::fallocate(file_.number(), 0, 0, size) == 0) allocated_ = size;
   }
 
  private:
+  // The first write to each allocated block costs a commit of the journal. This takes eight blocks
+  // at once, which is still too little to hold up a sync.
+  void write_zeros_ahead() {
+    static constexpr std::array<char, 32 << 10> kZeros{};
+    if (written_ <= zeroed_ || written_ >= allocated_) return;
+    const off_t bytes =
+        std::min<off_t>(std::ssize(kZeros) - written_ % std::ssize(kZeros), allocated_ - written_);
+    if (::pwrite(file_.number(), kZeros.data(), bytes, written_) > 0) zeroed_ = written_ + bytes;
+  }
+
   [[nodiscard]] Result<> check_in_place() const {
     if (is_at(file_, path_, written_)) return {};
     return fail("{} was removed, moved or cut short while it was being written", path_.string());
@@ -101,6 +115,8 @@ class PosixFile final : public File {
   fs::path path_;
   Descriptor file_;
   off_t written_;
+  off_t zeroed_ = 0;
+  off_t allocated_ = 0;
   bool reserved_ = false;
 };
 

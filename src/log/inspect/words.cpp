@@ -27,10 +27,11 @@ std::string describe_boot(const Boot& boot) {
 std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
   return fmt::format(
       "plan {} is ready for {} ticks from {}: frame {} ({} ms old), model {}, relay {}, "
-      "epoch {}{}",
+      "epoch {}{}{}",
       schedule.id(), schedule.leased_ticks(), schedule.first_tick(), schedule.frame(),
       frame_age(schedule, schedule.first_tick(), boot) / 1ms, describe_model(schedule),
-      printable(schedule.relay()), schedule.epoch(), describe(schedule.named()));
+      printable(schedule.relay()), schedule.epoch(), describe(schedule.named()),
+      schedule.renews() ? "; the base may be told to keep its speed until it starts" : "");
 }
 
 std::string describe_pin(const Pin& pin) {
