@@ -145,6 +145,7 @@ TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
 TEST_F(GuardTest, ReportsThatAStopIsOnlyAHold) {
   EXPECT_TRUE(peek(Senses{.local_stop = true, .only_held = true}).only_held);
   EXPECT_FALSE(peek(kStopPressed).only_held);
+  EXPECT_TRUE(peek(kStopPressed).local_stop);
 }
 
 TEST_F(GuardTest, AScheduleStartsOnExactlyItsTick) {
@@ -723,6 +724,19 @@ TEST_F(RenewalTest, IsNotSentUnlessTheLogAllowsForIt) {
 TEST_F(RenewalTest, IsNotSentWhereAStallWouldDoNoHarm) {
   join(kSpareTime);
   EXPECT_FALSE(guard_.may_renew(start_));
+}
+
+TEST_F(RenewalTest, IsNotSentToABaseThatStandsOrOnlyKnowsATimeout) {
+  for (const bool stands : {false, true}) {
+    limits_.base = stands ? BaseContract() : timing_out(40ms);
+    steps_ = Steps(stands ? Velocity() : kFlatOut);
+    guard_ = Guard(limits_, kGrid);
+    tick(kAtRest);
+    const Schedule running = schedule(10);
+    give(running);
+    while (next_tick() < running.brake_tick) ASSERT_EQ(command(kTakes).source, Source::kPlan);
+    EXPECT_FALSE(guard_.may_renew(guard_.next_tick_at() - 1ms));
+  }
 }
 
 TEST_F(RenewalTest, IsNotSentToABaseThatTakesNoneOrMayLackTheLastCommand) {
