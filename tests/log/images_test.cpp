@@ -1,5 +1,7 @@
 #include "log/images.h"
 
+#include <cmath>
+
 #include "log/image_budget.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"

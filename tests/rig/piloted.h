@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <string>
 
 #include "rig/test_robot.h"
@@ -30,6 +31,7 @@ struct Piloted {
     const auto number = static_cast<std::uint32_t>(frame);
     if (pilot.note_frame(board.now(), frame, board.now() - age)) pilot.note_sent(frame, number);
 
+    captures[number] = board.now() - age;
     wire::Plan plan;
     plan.set_robot("picker");
     plan.mutable_frame()->set_boot(static_cast<std::uint64_t>(TestRobot::kBoot));
@@ -45,7 +47,14 @@ struct Piloted {
     return plan;
   }
 
-  void offer(const wire::Plan& plan) { pilot.on_plan(board.now(), LinkId{plan.epoch()}, plan); }
+  void offer(const wire::Plan& plan) {
+    if (const auto frame = captures.find(plan.frame().number()); frame != captures.end()) {
+      robot.motors.note_plan_end(
+          FrameNumber{frame->first},
+          frame->second + plan.linear_um_s_size() * Duration(plan.step_us()));
+    }
+    pilot.on_plan(board.now(), LinkId{plan.epoch()}, plan);
+  }
 
   // A plan every 100 ms, each 300 ms after its frame.
   void drive_for(Duration time, Velocity velocity = kFlatOut) {
@@ -56,6 +65,7 @@ struct Piloted {
 
   [[nodiscard]] Velocity speed() const { return robot.motors.speed(board.now()); }
 
+  std::map<std::uint64_t, Instant> captures;
   Switchboard board;
   TestRobot robot;
   robot::Pilot& pilot = robot.pilot();

@@ -254,13 +254,13 @@ TEST_F(BeatTest, NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem) {
 }
 
 TEST_F(BeatTest, ThePowerMayFailAfterAStepThatWasShortenedInPlaceOfZero) {
-  offer(plan(board.now() + 488ms - start_of(6), {75'000, 0}));
+  offer(plan(board.now() + 500ms - start_of(6), {75'000, 0}));
   run_to(3);
   robot.disk.set_full(true);
   stall(5, 12ms, true);
   run_to(20);
   EXPECT_EQ(speed_of(5), 75'000);
-  EXPECT_EQ(speed_of(6), 15'000);
+  EXPECT_EQ(speed_of(6), 55'000);
 }
 
 TEST_F(BeatTest, JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
