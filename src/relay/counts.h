@@ -12,6 +12,7 @@ namespace leash::relay {
 enum class Event : std::uint8_t {
   kMalformed,
   kAttached,
+  kAlarm,
   kFrameReceived,
   kFrameRefused,
   kFrameShed,
@@ -37,8 +38,8 @@ class Counts {
 
  private:
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"malformed", "attachments", "frames_received", "frames_refused", "frames_shed", "requests",
-       "probes", "cancels", "answers_missing", "answers_invalid", "answers_stale",
+      {"malformed", "attachments", "alarms", "frames_received", "frames_refused", "frames_shed",
+       "requests", "probes", "cancels", "answers_missing", "answers_invalid", "answers_stale",
        "answers_rescued", "plans_sent"});
   static_assert(kNames.size() == static_cast<std::size_t>(Event::kPlanSent) + 1);
 

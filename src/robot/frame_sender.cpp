@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "robot/reporter.h"
 #include "wire/stamp.h"
 
 namespace leash::robot {
@@ -141,6 +142,7 @@ void FrameSender::send_frame(Instant now, RelayLink& to, const CameraFrame& fram
   sent.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
   sent.set_captured_us(wire::to_wire(frame.captured));
   sent.set_goal_digest(pilot_.goal_digest());
+  *sent.mutable_progress() = progress_of(now, pilot_);
   sent.set_age_us(wire::to_wire(now - frame.captured));
   observation.SerializeToString(sent.mutable_observation());
   pilot_.note_sent(frame.number, wire::checksum(sent.observation()));

@@ -4,6 +4,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "robot/attachment.h"
+#include "wire/stamp.h"
+#include "wire/throttle.h"
 
 namespace leash::robot {
 namespace {
@@ -11,6 +13,8 @@ namespace {
 constexpr Duration kInTurnPeriod = 50ms;
 constexpr Duration kIdlePeriod = 250ms;
 constexpr Duration kStandbyPeriod = 500ms;
+// A round trip that is off by this much is measured again soon.
+constexpr Duration kUnsettledBy = 25ms;
 // While the primary is overdue. After kProbingLasts the fault is plainly not a blink.
 constexpr Duration kProbePeriod = 21ms;
 constexpr Duration kIdleProbePeriod = 100ms;
@@ -31,11 +35,26 @@ Duration least_probe_gap(const RelayLink& primary) { return primary.path().patie
 }  // namespace
 
 bool has_lapsed(Instant now, const RelayLink& relay) {
-  return relay.path().echoed()[0] < now - 2 * (kStandbyPeriod + relay.throttle) - 100ms;
+  return relay.path().echoed()[0] <
+         now - 2 * (kStandbyPeriod + relay.throttle) - relay.slack - 100ms;
+}
+
+void Heartbeats::on_echo(Instant now, RelayLink& from, const wire::Echo& echo,
+                         const RelayLink* primary) {
+  from.beat = std::min<Duration>(echo.beat_ms() * 1ms, wire::kLongestBeat);
+  // A relay that throttles is late, not dead, and more heartbeats would make it later.
+  if (echo.alarm() && primary != nullptr && primary->throttle == 0s) alarmed_ = now;
+  const Instant sent = wire::to_instant(echo.heartbeat_sent_us());
+  if (&from != primary || sent <= from.path().echoed()[0]) return;
+  unsettled_ = echo.throttle_ms() == 0 &&
+               std::chrono::abs(now - sent - from.path().round_trip()) > kUnsettledBy;
 }
 
 void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primary,
                       const std::function<void(RelayLink&)>& send) {
+  watched_ = std::ranges::all_of(
+      links, [](const RelayLink& relay) { return relay.beat > 0s || relay.echo_sequence == 0; });
+  doubts_ = primary != nullptr && (now >= primary->path().overdue_at() || now >= answer_due_);
   const auto due = [&](const RelayLink& relay) { return now >= next(relay, primary); };
   // A relay that throttles is spared the race, and turns robots away by itself.
   const bool with_primary =
@@ -48,10 +67,14 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
   }
   const bool suspected =
       with_primary && now >= primary->path().overdue_at() && radio_loss_ < kGoodRadioLoss;
-  if (with_primary) send(*primary);
+  if (with_primary) {
+    primary->slack = 0s;
+    send(*primary);
+  }
   for (RelayLink* other : others) {
     measure_radio(now, *other);
     if (with_primary && now >= primary->filled_until) other->race.start_round(now, suspected);
+    other->slack = slack(primary);
     send(*other);
   }
 }
@@ -76,23 +99,46 @@ void Heartbeats::measure_radio(Instant now, RelayLink& standby) {
   ++count.sent;
 }
 
-Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const {
+Duration Heartbeats::slack(const RelayLink* primary) const {
+  return primary != nullptr && watched_ ? std::max<Duration>(0s, 2 * primary->beat - kStandbyPeriod)
+                                        : 0s;
+}
+
+Instant Heartbeats::next_usual(const RelayLink& relay, const RelayLink* primary) const {
   const Instant sent = relay.path().last_sent();
-  Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;
-  if (&relay != primary) period = primary == nullptr ? kIdlePeriod : kStandbyPeriod;
-  if (relay.race.in_doubt() && primary != nullptr && primary->throttle == 0s) {
-    period = std::clamp(least_probe_gap(*primary), kInTurnPeriod, period);
+  if (primary == nullptr) return sent + kIdlePeriod;
+  const Instant latest = sent + kStandbyPeriod + slack(primary);
+  if (&relay != primary) {
+    if (relay.race.in_doubt() && primary->throttle == 0s) {
+      return sent + std::clamp(least_probe_gap(*primary), kInTurnPeriod, kStandbyPeriod);
+    }
+    const bool missed = relay.slack > 0s && relay.path().overdue_at() != kNever;
+    return missed || relay.better_since != kNever || primary->loses_frames ? sent + kIdlePeriod
+                                                                           : latest;
   }
-  if (relay.better_since != kNever || (primary != nullptr && primary->loses_frames))
-    period = std::min(period, kIdlePeriod);
-  period += relay.throttle;
-  const Instant overdue = primary != nullptr ? primary->path().overdue_at() : kNever;
-  if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle)
-    return sent + period;
+  const Duration alone = in_turn_ ? kInTurnPeriod : kIdlePeriod;
+  if (!watched_ || relay.beat <= alone) return sent + alone;
+  if (unsettled_) return sent + std::max(alone, relay.beat / 4);
+  if (relay.loses_frames) return sent + std::min(relay.beat, kIdlePeriod);
+  return std::min(latest, std::max(sent, heard_) + relay.beat);
+}
+
+Instant Heartbeats::next_check(const RelayLink& primary) const {
+  if (alarmed_ > primary.path().last_sent()) return alarmed_;
+  return answer_due_ == kNever ? kNever : answer_due_ + primary.throttle;
+}
+
+Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const {
+  const Instant usual = next_usual(relay, primary) + relay.throttle;
+  if (primary == nullptr) return usual;
+  const Instant next = std::min(usual, next_check(*primary));
+  const Instant sent = relay.path().last_sent();
+  const Instant overdue = primary->path().overdue_at();
+  if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle) return next;
   const Duration probe =
       std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, least_probe_gap(*primary)) +
       primary->throttle / 2;
-  return std::min(sent + period, std::max(overdue, sent + probe));
+  return std::min(next, std::max(overdue, sent + probe));
 }
 
 bool Heartbeats::has_failed(Instant now, const RelayLink& primary, const RelayLink& witness) const {

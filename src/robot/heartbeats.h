@@ -1,10 +1,16 @@
 // When each relay is sent a heartbeat, and when a relay's silence means that it is dead.
+//
+// Heartbeats take air, and most would only say that nothing has happened. So a frame stands for
+// one, a plan is a sign of life, and the robots of a large fleet watch their relay for each other:
+// one that misses an answer tells its standby, and a standby that hears so from many at once alarms
+// the rest. See relay/robots/watch.h.
 #pragma once
 
 #include <functional>
 #include <span>
 
 #include "guard/units.h"
+#include "wire/robot.pb.h"
 
 namespace leash::robot {
 
@@ -19,6 +25,15 @@ class Heartbeats {
   void set_in_turn(bool in_turn) { in_turn_ = in_turn; }
   [[nodiscard]] bool in_turn() const { return in_turn_; }
 
+  // Call it before the relay's Echoes take the echo.
+  void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, const RelayLink* primary);
+  // The primary has answered a frame, or sent a plan.
+  void on_sign_of_life(Instant now) { heard_ = now; }
+  // When a frame's answer will be missing, with no heartbeat since.
+  void set_answer_due(Instant due) { answer_due_ = due; }
+  // The primary has missed an answer. An alarm does not count, or it would feed itself.
+  [[nodiscard]] bool doubts() const { return doubts_; }
+
   // Calls `send` for each relay whose heartbeat is due. `primary` may be null.
   void send(Instant now, std::span<RelayLink> links, RelayLink* primary,
             const std::function<void(RelayLink&)>& send);
@@ -31,8 +46,18 @@ class Heartbeats {
   [[nodiscard]] double radio_loss() const { return radio_loss_; }
 
  private:
+  [[nodiscard]] Duration slack(const RelayLink* primary) const;
+  [[nodiscard]] Instant next_usual(const RelayLink& relay, const RelayLink* primary) const;
+  // When all relays are to be asked, because of a frame that got no answer or an alarm.
+  [[nodiscard]] Instant next_check(const RelayLink& primary) const;
   void measure_radio(Instant now, RelayLink& standby);
 
+  Instant heard_ = Instant::min();
+  Instant answer_due_ = kNever;
+  Instant alarmed_ = Instant::min();
+  bool doubts_ = false;
+  bool watched_ = false;    // Every standby would pass an alarm on.
+  bool unsettled_ = false;  // The primary's last round trip was far from the usual.
   double radio_loss_ = 0;
   bool in_turn_ = false;
 };

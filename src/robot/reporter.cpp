@@ -17,9 +17,27 @@ constexpr std::size_t kNoteBytes = 600;
 constexpr std::size_t kTasksNamed = 10;
 constexpr std::size_t kTaskNameBytes = 80;
 
+// Of a Heartbeat or a Progress.
+void fill_progress(Instant now, const Pilot& pilot, auto& message) {
+  message.set_motion(pilot.motion(now));
+  message.set_waited_ms(pilot.tally().waited / 1ms);
+  message.set_advanced_mm(static_cast<std::uint32_t>(pilot.tally().advanced_um / 1000));
+  if (const auto leased = pilot.leased_capture()) {
+    message.set_leased_capture_us(wire::to_wire(*leased));
+  }
+}
+
 }  // namespace
 
-void Reporter::on_frame(Instant now, Instant captured, std::span<const float> state) {
+wire::Progress progress_of(Instant now, const Pilot& pilot) {
+  wire::Progress progress;
+  fill_progress(now, pilot, progress);
+  return progress;
+}
+
+void Reporter::on_frame(Instant now, Instant captured, std::size_t bytes,
+                        std::span<const float> state) {
+  frame_bytes_ += (static_cast<double>(bytes) - frame_bytes_) / (frame_bytes_ > 0 ? 8 : 1);
   camera_.on_frame(captured);
   camera_lag_ += (now - captured - camera_lag_) / (camera_.period() > 0s ? 8 : 1);
   if (state.size() >= 3) {
@@ -60,6 +78,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   }
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
+  profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_));
   profile.set_camera_us(wire::to_wire(camera_lag_));
   profile.set_round_trip_us(wire::to_wire(to.path().round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
@@ -93,20 +112,15 @@ void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
 
 void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
   told_changes_ = pilot_.changes();
-  beat.set_motion(pilot_.motion(now));
+  fill_progress(now, pilot_, beat);
   beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
   beat.set_weight(pilot_.priority());
   beat.set_chained(pilot_.chained());
   const Tally& tally = pilot_.tally();
-  beat.set_waited_ms(tally.waited / 1ms);
-  beat.set_advanced_mm(static_cast<std::uint32_t>(tally.advanced_um / 1000));
   if (tally.held_since) beat.set_held_ms(wire::to_wire(now - *tally.held_since) / 1000);
   if (pilot_.ended_at_rest()) {
     *beat.mutable_sign_off() = sign_off_;
     farewell_.on_said(now);
-  }
-  if (const auto leased = pilot_.leased_capture()) {
-    beat.set_leased_capture_us(wire::to_wire(*leased));
   }
   if (const auto why = pilot_.own_hindrance(now); why != telemetry_.hindrance()) {
     telemetry_.set_hindrance(why);

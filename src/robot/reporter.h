@@ -12,11 +12,14 @@
 
 namespace leash::robot {
 
+// What each frame says in place of a heartbeat.
+wire::Progress progress_of(Instant now, const Pilot& pilot);
+
 class Reporter {
  public:
   Reporter(Instant now, const Pilot& pilot) : pilot_(pilot), next_telemetry_(now) {}
 
-  void on_frame(Instant now, Instant captured, std::span<const float> state);
+  void on_frame(Instant now, Instant captured, std::size_t bytes, std::span<const float> state);
   [[nodiscard]] const CameraPeriod& camera() const { return camera_; }
 
   void set_note(std::string_view note);
@@ -47,6 +50,7 @@ class Reporter {
   const Pilot& pilot_;
   CameraPeriod camera_;
   Duration camera_lag_{};
+  double frame_bytes_ = 0;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;
   std::uint64_t told_changes_ = 0;

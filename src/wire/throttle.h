@@ -8,6 +8,8 @@
 
 namespace leash::wire {
 
+// The most that Echo.beat_ms counts for. A robot that hears nothing for 600 ms shakes hands again.
+inline constexpr Duration kLongestBeat = 450ms;
 inline constexpr Duration kMaxThrottle = 600ms;
 
 // From an Echo or a Need.

@@ -17,6 +17,7 @@ struct Lie {
   std::function<void(wire::Heartbeat&)> in_heartbeats = [](wire::Heartbeat&) {};
   Duration frame_period = 66'667us;
   int copies = 1;  // Of each datagram.
+  bool true_in_frames = false;
 };
 
 std::ostream& operator<<(std::ostream& out, const Lie& lie) { return out << lie.name; }
@@ -35,7 +36,13 @@ class Mouthpiece final : public wire::Node {
     if (link != liar_) return relay_.on_datagram(now, link, datagram);
     wire::Envelope message;
     message.ParseFromString(std::string(datagram.substr(wire::kWholeHeaderBytes)));
-    if (message.has_heartbeat()) lie_.in_heartbeats(*message.mutable_heartbeat());
+    if (message.has_heartbeat()) {
+      const std::uint32_t advanced_mm = message.heartbeat().advanced_mm();
+      lie_.in_heartbeats(*message.mutable_heartbeat());
+      hides_metres_ |= message.heartbeat().advanced_mm() != advanced_mm && !lie_.true_in_frames;
+    } else if (message.has_frame() && hides_metres_) {
+      message.mutable_frame()->mutable_progress()->set_advanced_mm(0);
+    }
     const std::string told =
         std::string(datagram.substr(0, wire::kWholeHeaderBytes)) + message.SerializeAsString();
     for (int copy = 0; copy < lie_.copies; ++copy) relay_.on_datagram(now, link, told);
@@ -47,6 +54,7 @@ class Mouthpiece final : public wire::Node {
   wire::Node& relay_;
   const Lie& lie_;
   LinkId liar_{};
+  bool hides_metres_ = false;
 };
 
 // Sixteen robots share eight slots. Gives the part of the requests that brought the others no
@@ -99,6 +107,9 @@ std::vector<Lie> lies() {
          beat.set_advanced_mm(0);
          beat.set_waited_ms(1 << 30);
        }},
+      {.name = "LosesEachMetreAgain",
+       .in_heartbeats = [](Beat& beat) { beat.set_advanced_mm(0); },
+       .true_in_frames = true},
       {"Slow",
        [](Beat& beat) {
          beat.set_advanced_mm(0);

@@ -7,6 +7,12 @@
 #include "wire/stamp.h"
 
 namespace leash::relay {
+namespace {
+
+// A robot that says so again within this time has only the one doubt.
+constexpr Duration kDoubtLasts = 300ms;
+
+}  // namespace
 
 bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& message) {
   if (message.has_heartbeat()) return on_heartbeat(now, robot, *message.mutable_heartbeat());
@@ -21,6 +27,7 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
     parts_.scheduler.on_frame(now, robot);
   } else {
     parts_.counts.add(Event::kFrameRefused);
+    if (robot.has_news()) echo(robot, true);
   }
   return true;
 }
@@ -28,7 +35,9 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
 bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat) {
   const std::uint32_t epoch = robot.last().epoch();
   const std::uint32_t instruction = robot.last().instruction();
+  const bool doubted = robot.last().doubts() && robot.heard() > now - kDoubtLasts;
   if (!robot.on_heartbeat(now, beat)) return false;
+  if (robot.last().doubts() && !doubted) on_doubt(now, robot.last().primary());
   if (robot.last().has_sign_off()) parts_.fleet.on_sign_off(now, robot);
   if (robot.attached()) {
     if (robot.last().epoch() != epoch) {
@@ -48,9 +57,19 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
   return true;
 }
 
-void RobotHandler::echo(RobotLink& robot, bool unasked) {
+void RobotHandler::on_doubt(Instant now, std::uint32_t primary) {
+  if (!watch_.on_doubt(now, primary)) return;
+  parts_.counts.add(Event::kAlarm);
+  for (RobotLink& robot : parts_.fleet.robots()) {
+    if (!robot.attached() && robot.last().primary() == primary) echo(robot, true, true);
+  }
+}
+
+void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   wire::Envelope message;
   wire::Echo& echo = *message.mutable_echo();
+  echo.set_beat_ms(watch_.beat_for(robot) / 1ms);
+  echo.set_alarm(alarm);
   parts_.scheduler.describe(robot, echo);
   // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
   if (parts_.fitness.turns_away(robot.name))

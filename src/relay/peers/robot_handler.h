@@ -2,6 +2,7 @@
 #pragma once
 
 #include "relay/peers/parts.h"
+#include "relay/robots/watch.h"
 
 namespace leash::relay {
 
@@ -11,7 +12,8 @@ class RobotHandler {
 
   // False if it is no message of a robot.
   bool on_message(Instant now, RobotLink& robot, wire::Envelope& message);
-  void echo(RobotLink& robot, bool unasked);
+  void echo(RobotLink& robot, bool unasked, bool alarm = false);
+  void sweep(Instant now) { watch_.sweep(now, parts_.fleet); }
   // All at once, before the loss of its servers costs them their turns.
   void send_away_if_closed();
   // Whether this relay's servers are all broken, while another relay's may not be.
@@ -19,8 +21,10 @@ class RobotHandler {
 
  private:
   bool on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat);
+  void on_doubt(Instant now, std::uint32_t primary);
 
   Parts& parts_;
+  Watch watch_;
   bool was_open_ = false;
   bool dead_end_ = false;
 };

@@ -52,6 +52,7 @@ void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
     waiting_since_ = std::min(now, std::min(now, waiting_since_) + (now - heard));
   } else if (advanced_m_ > before_m && to_go_m() <= 0) {
     waiting_since_ = now;
+    owed_m_ = 0;  // Even if its count falls again.
   }
 }
 

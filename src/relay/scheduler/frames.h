@@ -15,6 +15,14 @@ void plan_frames(Instant now, RobotLink& robot, const Pool& pool, double first_s
 // its frame is not on the way.
 void replan_frames(Instant now, RobotLink& robot, const Pool& pool);
 
+// Call it as each frame of a turn arrives.
+void count_if_late(Instant now, RobotLink& robot, const Pool& pool);
+// Between the calls that its turn has booked.
+double stride_s(const RobotLink& robot);
+// The first frame that it may send. After one late frame that is the next. After more, each waits
+// twice as long, up to its stride, so lateness brings no more frames than were booked.
+double soonest_frame_s(const RobotLink& robot);
+
 // How strong a claim a waiting frame has on a slot.
 enum class Claim : std::uint8_t {
   kNone,
