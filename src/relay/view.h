@@ -74,6 +74,14 @@ struct ServerView {
   double loss = 0;  // Of the packets sent to it.
 };
 
+struct RadioCellView {
+  std::string name;  // Empty: the robots that name none.
+  int robots = 0;
+  bool full = false;
+  double lacking = 0;  // The share of the air that its robots want and do not get.
+  Duration queued{};   // By the median frame.
+};
+
 // What came of the frames that servers of one model version were given.
 struct Outcomes {
   std::uint64_t planned = 0;
@@ -102,6 +110,7 @@ struct View {
   // In the last hour, unless they have come back here since. They are not in `robots`.
   std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;
+  std::vector<RadioCellView> radio_cells;
   std::set<std::uint64_t> drained_elsewhere;    // Boots of servers that other relays heard drain.
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::vector<std::string> doubled_relays;      // Names that two running relays use.

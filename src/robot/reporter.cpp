@@ -79,6 +79,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
   profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_));
+  if (!radio_.cell().empty()) *profile.mutable_radio() = radio_;
   profile.set_camera_us(wire::to_wire(camera_lag_));
   profile.set_round_trip_us(wire::to_wire(to.path().round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));

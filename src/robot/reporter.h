@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "robot/attachment.h"
 #include "robot/camera_period.h"
@@ -25,6 +26,10 @@ class Reporter {
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
+  // True if it has roamed.
+  bool set_radio(const wire::Radio& radio) {
+    return std::exchange(radio_, radio).cell() != radio.cell();
+  }
   void count_malformed() { telemetry_.set_malformed(telemetry_.malformed() + 1); }
 
   // For any relay.
@@ -51,6 +56,7 @@ class Reporter {
   CameraPeriod camera_;
   Duration camera_lag_{};
   double frame_bytes_ = 0;
+  wire::Radio radio_;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;
   std::uint64_t told_changes_ = 0;

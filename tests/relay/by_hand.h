@@ -6,6 +6,7 @@
 #include <map>
 
 #include "relay/robots/fleet.h"
+#include "relay/scheduler/airtime.h"
 #include "relay/scheduler/prospects.h"
 #include "relay/servers/pool.h"
 #include "relay/timings.h"
@@ -80,6 +81,7 @@ class ByHand : public testing::Test {
     wire::Heartbeat beat = says(robot);
     beat.set_sent_us(((now_ - kStart) * clock_rate_).count());
     EXPECT_TRUE(robot.on_heartbeat(now_, beat));
+    airtime_.on_heartbeat(now_, robot);
     if (robot.prospect.generation == 0) review_prospect(now_, robot, pool_);
   }
 
@@ -102,6 +104,7 @@ class ByHand : public testing::Test {
   rig::Port& port_ = board_.add("relay", wire::Role::kRelay);
   Fleet fleet_{port_};
   Pool pool_{port_};
+  Airtime airtime_;
 
  private:
   std::map<const RobotLink*, wire::Heartbeat> beats_;

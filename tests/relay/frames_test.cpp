@@ -12,7 +12,7 @@ class FramesTest : public ByHand {
  protected:
   void drive() {
     robot_ = &add_robot();
-    Turns(fleet_, pool_, 15s).plan(now_, 1, [](RobotLink&) {});
+    Turns(fleet_, pool_, airtime_, 15s).plan(now_, 1, [](RobotLink&) {});
     // As on a short pool.
     robot_->turn.value().least_yield = INFINITY;
     robot_->outlook.held = {0, {robot_->timing.window(0).ends_s, 1}};
@@ -43,7 +43,7 @@ TEST_F(FramesTest, ARequestStandsUntilAFrameComes) {
   wire::Profile slow_camera = usual_profile();
   slow_camera.set_frame_period_us(200'000);
   RobotLink& robot = add_robot(slow_camera);
-  Turns(fleet_, pool_, 15s).plan(now_, 1, [](RobotLink&) {});
+  Turns(fleet_, pool_, airtime_, 15s).plan(now_, 1, [](RobotLink&) {});
   replan_frames(now_, robot, pool_);
   const double from_s = robot.turn.value().due_s();
   ASSERT_GT(from_s, 0);

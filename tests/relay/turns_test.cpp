@@ -49,7 +49,7 @@ class TurnsTest : public ByHand {
         fleet_.robots(), [](const RobotLink& robot) { return robot.turn.has_value(); }));
   }
 
-  Turns turns_{fleet_, pool_, 15s};
+  Turns turns_{fleet_, pool_, airtime_, 15s};
   std::map<const RobotLink*, double> driven_s_;
   const RobotLink* stuck_ = nullptr;
   double usable_ = 1;

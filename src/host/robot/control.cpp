@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFirstFrameWait = 200ms;
 constexpr Duration kSilenceWorthAWord = 2s;
+constexpr double kMostMbitS = 100'000;
 constexpr double kLightest = 1e-9;  // Within a float, where 0 would ask for the key's whole weight.
 constexpr double kHeaviest = 1e9;   // Over any key's weight, and within a float.
 
@@ -122,6 +123,20 @@ void Control::set_pin(robot::Pin pin, std::uint32_t pins) {
   enter([this](Instant now, auto& robot) { robot.pilot().set_pin(now, options_.pin, pins_); });
 }
 
+void Control::set_radio(std::string_view cell, double mbit_s) {
+  if (cell.size() > wire::kMaxNameBytes || !(mbit_s >= 0 && mbit_s <= kMostMbitS)) {
+    return warn(
+        fmt::format("a radio was ignored: its cell's name may have up to {} bytes, and its rate "
+                    "must be 0 to {} Mbit/s",
+                    wire::kMaxNameBytes, kMostMbitS));
+  }
+  const auto kbit_s = static_cast<std::uint32_t>(1e3 * mbit_s);
+  if (cell == radio_.cell() && kbit_s == radio_.kbit_s()) return;
+  radio_.set_cell(cell.data(), cell.size());
+  radio_.set_kbit_s(kbit_s);
+  if (robot_) enter([this](Instant now, robot::Robot& robot) { robot.set_radio(now, radio_); });
+}
+
 void Control::tell_pilot(Instant now) {
   if (shutting_down_) return;
   robot::Pilot& pilot = robot_->pilot();
@@ -209,6 +224,7 @@ void Control::start() {
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
   robot_->pilot().set_pin(now, options_.pin, pins_);
+  robot_->set_radio(now, radio_);
   tell_pilot(now);
 }
 

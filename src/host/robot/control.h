@@ -77,6 +77,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   [[nodiscard]] Tasks& tasks() { return tasks_; }
   void follow_tasks();
   void set_pin(robot::Pin pin, std::uint32_t pins = 0);  // As in Pilot.
+  // The radio cell that it is in, or none if the name is empty. A rate of 0 is not known.
+  void set_radio(std::string_view cell, double mbit_s);
   // Drops the tasks, brakes to rest, logs a clean end and signs off.
   void shut_down();
   // The motor loop has a report that should not wait.
@@ -120,6 +122,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   const std::uint64_t seed_;
   io::Warn warn_;
   std::optional<Instant> early_capture_;  // The last before the start, which places the ticks.
+  wire::Radio radio_;
   PastImages past_images_;
   Cameras cameras_;
   SentImages sent_images_;

@@ -106,6 +106,19 @@ std::optional<Association> Media::association(std::size_t radio, NodeIndex robot
   return coverage.association(now_, coverage.station_of(robot));
 }
 
+std::vector<Joined> Media::joined() const {
+  std::vector<Joined> all;
+  for (const RobotGroup& group : scenario_.robots) {
+    if (group.radios.empty() || !radios_[group.radios.front()]) continue;
+    for (NodeIndex robot = group.nodes.first; robot < group.nodes.end; ++robot) {
+      if (const auto link = association(group.radios.front(), robot)) {
+        all.push_back({robot, link->cell, static_cast<float>(link->mbit_s)});
+      }
+    }
+  }
+  return all;
+}
+
 void Media::write_use(records::Writer& records) const {
   for (const auto& air : radios_) {
     if (air) records.write_all("", air->use());

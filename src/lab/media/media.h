@@ -35,6 +35,22 @@ struct Drive {
   double metres = 0;
 };
 
+// What a robot's first radio tells it, each time that it asks its driver.
+struct Joined {
+  static constexpr Duration kAskedEvery = 200ms;
+
+  NodeIndex robot = 0;
+  std::int32_t cell = -1;
+  float mbit_s = 0;
+
+  // Passes it on to a host::Control.
+  void tell(const Scenario& scenario, auto& control) const {
+    if (cell < 0) return;
+    const Radio& radio = scenario.radios[scenario.robot_group(robot).radios.front()];
+    control.set_radio(radio.name + ':' + std::to_string(cell), mbit_s);
+  }
+};
+
 // One part. It reads no clock, and `now` never falls.
 class Media {
  public:
@@ -53,6 +69,8 @@ class Media {
 
   // What one of this part's radios would tell the robot, as of the last advance().
   [[nodiscard]] std::optional<Association> association(std::size_t radio, NodeIndex robot) const;
+  // The same for each robot whose first radio is of this part, unless it has no cell.
+  [[nodiscard]] std::vector<Joined> joined() const;
   // Call it once the measured time is over.
   void write_use(records::Writer& records) const;
 

@@ -30,7 +30,9 @@ class Carrier {
         delivery_(io::adopt_udp(loop, carriers_.delivery.number())),
         timer_(loop, [this] { advance(); }),
         odometer_timer_(loop, [this] { read_odometers(); }),
+        driver_timer_(loop, [this] { ask_drivers(); }),
         watch_(loop, socket_, [this] { read(); }) {
+    ask_drivers();
     if (index != carriers_.sockets.begin()->first) return;
     for (const NodeIndex robot : site.robots()) odometers_.emplace_back(site.scenario, robot);
     read_odometers();
@@ -63,6 +65,8 @@ class Carrier {
     if (envelope.run != carriers_.run) return;
     if (const auto* drive = std::get_if<Drive>(&envelope.contents)) {
       if (is_sound(*drive)) drives_.push_back(*drive);
+    } else if (const auto* joined = std::get_if<Joined>(&envelope.contents)) {
+      if (joined->robot < site_.scenario.robot_count()) pass_on(*joined);
     } else if (const auto* burst = std::get_if<Waybill>(&envelope.contents)) {
       if (is_sound(*burst)) pass_on({*burst, std::string(datagram.substr(sizeof envelope))});
     }
@@ -98,6 +102,17 @@ class Carrier {
     } else {
       carriers_.send(next, burst, burst.bytes);
     }
+  }
+
+  void pass_on(Joined joined) {
+    if (!carriers_.sockets.contains(carriers_.of_node[joined.robot])) return carriers_.send(joined);
+    site_.state(joined.robot).mbit_s = joined.mbit_s;
+    site_.state(joined.robot).cell = joined.cell;
+  }
+
+  void ask_drivers() {
+    for (const Joined& joined : media_.joined()) pass_on(joined);
+    driver_timer_.set(site_.clock.origin + site_.clock.now() + Joined::kAskedEvery);
   }
 
   void advance() {
@@ -147,6 +162,7 @@ class Carrier {
   std::vector<char> buffer_ = std::vector<char>(std::size_t{1} << 16);
   io::Timer timer_;
   io::Timer odometer_timer_;
+  io::Timer driver_timer_;
   io::Watch watch_;
 };
 

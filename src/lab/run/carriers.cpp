@@ -57,6 +57,8 @@ void Carriers::send(std::size_t carrier, Waybill burst, std::string_view bytes) 
 
 void Carriers::send(Drive drive) const { post(*this, owner_of(drive.radio), {run, drive}, {}); }
 
+void Carriers::send(Joined joined) const { post(*this, of_node[joined.robot], {run, joined}, {}); }
+
 io::Address Carriers::stand_in_for(LinkEnd end) const {
   io::Address address = first_stand_in;
   boost::endian::store_big_u24(

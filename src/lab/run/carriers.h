@@ -30,7 +30,7 @@ struct LinkEnd {
 // What goes to a carrier. A burst's packets follow it.
 struct Envelope {
   std::uint64_t run = 0;
-  std::variant<Waybill, Drive> contents;
+  std::variant<Waybill, Drive, Joined> contents;
 };
 
 // Every process of a machine inherits it. It is empty if the scenario has no radio or place.
@@ -38,9 +38,10 @@ struct Carriers {
   // Binds the addresses from `first` up to `end`, which are this machine's.
   Result<> bind(std::size_t first, std::size_t end);
 
-  // Both are lost if the carrier has no room, and it reports that.
+  // All are lost if the carrier has no room, and it reports that.
   void send(std::size_t carrier, Waybill burst, std::string_view bytes) const;
   void send(Drive drive) const;
+  void send(Joined joined) const;
   [[nodiscard]] std::size_t owner_of(std::size_t medium) const { return medium % addresses.size(); }
 
   [[nodiscard]] io::Address stand_in_for(LinkEnd end) const;

@@ -78,6 +78,8 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
   void on_camera_timer() {
     const Duration now = station_.site.clock.now();
     heed_orders(*robot_->control(), station_.scenario, station_.node, told_trip_, now);
+    const NodeState& state = station_.site.state(station_.node);
+    Joined{station_.node, state.cell, state.mbit_s}.tell(station_.scenario, *robot_->control());
     if (next_capture_ <= now) {
       // The past cannot be sensed, so a robot that was frozen at the capture loses that frame.
       if (now - next_capture_ <= kTickPeriod) {

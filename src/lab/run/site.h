@@ -28,6 +28,8 @@ struct NodeState {
   bool up = false;
   std::atomic<std::uint32_t> steered = 0;  // A relay's robots.
   std::atomic<std::uint16_t> port = 0;     // Of its socket.
+  std::atomic<std::int32_t> cell = -1;     // As in Joined.
+  std::atomic<float> mbit_s = 0;
   Traffic traffic;
   UnsyncedFiles unsynced;
 };

@@ -51,10 +51,16 @@ Fabric::Fabric(const lab::Scenario& scenario, Mailboxes& mailboxes, std::size_t 
       agenda_(agenda),
       media_(scenario, shard, mailboxes.shards_,
              [this](lab::Burst burst) { pass_on(std::move(burst)); }),
-      media_due_(agenda, [this] {
-        media_.advance(agenda_.now());
-        media_due_.set(media_.next_event());
+      media_due_(agenda,
+                 [this] {
+                   media_.advance(agenda_.now());
+                   media_due_.set(media_.next_event());
+                 }),
+      drivers_due_(agenda, [this] {
+        for (const lab::Joined& joined : media_.joined()) mail(joined.robot, joined);
+        drivers_due_.set(agenda_.now() + lab::Joined::kAskedEvery);
       }) {
+  if (!scenario.radios.empty()) drivers_due_.set(agenda_.now());
   media_due_.set(media_.next_event());
 }
 

@@ -44,7 +44,7 @@ class Port;
 class Mailboxes {
  public:
   Mailboxes(std::size_t nodes, std::size_t shards)
-      : ports_(nodes), boxes_(shards * shards), shards_(shards) {}
+      : ports_(nodes), joined_(nodes), boxes_(shards * shards), shards_(shards) {}
 
   // Starts a round, in which shards collect what was posted in the last. None may be running.
   void turn() { round_ ^= 1; }
@@ -56,7 +56,7 @@ class Mailboxes {
     Duration at;
     Packet packet;
   };
-  using Letter = std::variant<Arrival, lab::Burst, lab::Drive>;
+  using Letter = std::variant<Arrival, lab::Burst, lab::Drive, lab::Joined>;
   // From one shard to another. One half is filled while the other is emptied.
   struct Box {
     struct alignas(64) Half : std::vector<Letter> {};
@@ -64,6 +64,7 @@ class Mailboxes {
   };
 
   std::vector<Port*> ports_;
+  std::vector<lab::Joined> joined_;
   std::vector<Box> boxes_;
   std::size_t shards_;
   std::size_t round_ = 0;
@@ -81,6 +82,9 @@ class Fabric {
   void tell(lab::Drive drive) { mail(drive.radio, drive); }
   // Takes in what other shards posted in the last round, in an order that no thread's timing sways.
   void collect();
+  [[nodiscard]] const lab::Joined& joined(NodeIndex robot) const {
+    return mailboxes_.joined_[robot];
+  }
   [[nodiscard]] const lab::Media& media() const { return media_; }
 
  private:
@@ -107,6 +111,7 @@ class Fabric {
   void open(Mailboxes::Arrival&& arrival);
   void open(lab::Burst&& burst);
   void open(lab::Drive drive);
+  void open(lab::Joined joined) { mailboxes_.joined_[joined.robot] = joined; }
 
   const lab::Scenario& scenario_;
   Mailboxes& mailboxes_;
@@ -116,6 +121,7 @@ class Fabric {
   std::vector<Delivery*> spare_;
   lab::Media media_;
   Alarm media_due_;
+  Alarm drivers_due_;
 };
 
 }  // namespace leash::sim

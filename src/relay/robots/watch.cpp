@@ -39,6 +39,7 @@ void Watch::sweep(Instant now, const Fleet& fleet) {
 
 Duration Watch::beat_for(const RobotLink& robot) const {
   const auto watchers = watchers_.find(robot.last().standby());
+  if (robot.air.rationed) return wire::kLongestBeat;
   if (watchers == watchers_.end() || watchers->second < kFewestWatchers) return kShortestBeat;
   return std::min(watchers->second * kAskedEvery, wire::kLongestBeat);
 }

@@ -48,10 +48,10 @@ void Line::order(Instant now, std::span<RobotLink* const> driving) {
     Instant first_due = kNever;
     double late_s = -HUGE_VAL;  // The most that any robot will be, even if turns are short.
   };
-  std::map<std::uint64_t, Ahead> aheads;
-  for (const RobotLink* robot : driving) ++aheads[robot->prospect.peers].turns;
+  std::map<Rivals, Ahead> aheads;
+  for (const RobotLink* robot : driving) ++aheads[rivals_of(*robot)].turns;
   for (const Place& place : places_) {
-    Ahead& ahead = aheads[place.robot->prospect.peers];
+    Ahead& ahead = aheads[rivals_of(*place.robot)];
     // Robots that are not due for long may well have stopped wanting a turn by then.
     if (place.due > now + kLookAhead && ahead.places > 0) continue;
     const double late_s = ahead.work_s / std::max(1, ahead.turns) - to_seconds(place.due - now);
@@ -73,7 +73,7 @@ void Line::order(Instant now, std::span<RobotLink* const> driving) {
 
 // Robots that need other servers may be waiting for this one's all the same.
 Line::Pressure Line::pressure_on(const RobotLink& robot) const {
-  const auto peers = pressures_.find(robot.prospect.peers);
+  const auto peers = pressures_.find(rivals_of(robot));
   if (peers != pressures_.end()) return peers->second;
   return {.first_due = places_.empty() ? kNever : places_.front().due};
 }

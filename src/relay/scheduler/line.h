@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/scheduler/shares.h"
@@ -35,8 +36,14 @@ class Line {
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
 
  private:
+  // Those who wait for the same thing: Prospect::peers, and the radio cell if that is full.
+  using Rivals = std::pair<std::uint64_t, const RadioCell*>;
+  static Rivals rivals_of(const RobotLink& robot) {
+    return {robot.prospect.peers, robot.air.rationed ? robot.air.cell.get() : nullptr};
+  }
+
   std::vector<Place> places_;
-  std::map<std::uint64_t, Pressure> pressures_;  // By Prospect::peers.
+  std::map<Rivals, Pressure> pressures_;
 };
 
 }  // namespace leash::relay

@@ -1,0 +1,66 @@
+// Books each radio cell's air as slots are booked, and staggers the frames within it.
+//
+// Robots that name no cell are taken to share one, which limits nothing until their frames queue.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hysteresis.h"
+#include "relay/robots/fleet.h"
+#include "relay/scheduler/calendar.h"
+#include "relay/scheduler/resource.h"
+#include "relay/scheduler/shares.h"
+
+namespace leash::relay {
+
+struct RadioCell {
+  std::string name;
+  std::uint32_t hash = 0;
+  Resource air;
+  Calendar calendar;
+  double next_trial_s = -HUGE_VAL;
+  // As of the last sweep.
+  int robots = 0;
+  double heartbeats = 0;  // Their air.
+  double wanted = 0;      // The air that they would use, with the slots that they could have.
+  double lacking = 0;     // The share of that which they do not get, in a fading mean.
+  std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
+  Hysteresis full{0.1, 0.03};
+};
+
+class Airtime {
+ public:
+  void on_heartbeat(Instant now, RobotLink& robot);
+  static void on_frame(Instant now, RobotLink& robot);
+  // Corrects each cell's capacity, and divides it among its robots by weight.
+  void sweep(Instant now, Fleet& fleet, const Shares& shares);
+  // Relays divide a cell by what their robots want of it.
+  void describe(Instant now, wire::Census& census) const;
+  void share_with(Instant now, const std::map<std::string_view, const wire::Census*>& others);
+  [[nodiscard]] std::vector<RadioCellView> view() const;
+
+  // Starts the count of turns anew.
+  void reset();
+  // The air that the robot's turn takes at its sparest.
+  static double need(const RobotLink& robot);
+  // Sets the densest stride that each of these turns has the air for. Once the pool has chosen
+  // among those, book_strides() books them.
+  static void allow_strides(std::span<RobotLink* const> robots);
+  static void book_strides(std::span<RobotLink* const> robots);
+
+  // Whether a frame that is overdue may be followed by another at once.
+  static bool has_room_for_retries(const RobotLink& robot);
+  // Moves the frame that the robot is to be asked for to a time when its cell is free. One with no
+  // turn may be asked for none.
+  static void stagger(Instant now, RobotLink& robot);
+
+ private:
+  std::map<std::string, std::shared_ptr<RadioCell>, std::less<>> cells_;
+};
+
+}  // namespace leash::relay

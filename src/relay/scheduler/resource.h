@@ -1,0 +1,71 @@
+// Something that frames must cross one at a time: a radio cell, or a place's line.
+//
+// Turns book it as they book slots. Its capacity starts as a forecast, or as no limit at all, and
+// follows the time for which frames really queue. A frame's cost is in seconds at the rate that the
+// caller takes the resource to have, so loads and capacities are seconds each second.
+#pragma once
+
+#include <cmath>
+#include <vector>
+
+#include "guard/units.h"
+
+namespace leash::relay {
+
+class Resource {
+ public:
+  explicit Resource(double forecast = INFINITY) : forecast_(forecast), capacity_(forecast) {}
+
+  // This relay's part of it.
+  void set_share(double share) { share_ = share; }
+  // Starts the count anew, with the load that no turn causes.
+  void reset(double standing);
+  // A turn always fits alone. Once one has been refused, no later one takes the room it waits for.
+  [[nodiscard]] bool admits(double need);
+  // Whether a turn that is under way may go on.
+  [[nodiscard]] bool keeps(double need) const;
+  void book(double need) { booked_ += need; }
+
+  // A frame has crossed. Its robot can bear to queue for `bearable_s`.
+  void on_frame(double cost_s, double queued_s, double bearable_s);
+  void correct(Instant now);
+
+  [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
+  [[nodiscard]] double capacity() const { return capacity_; }
+  // For this relay's turns, and what they have left of it.
+  [[nodiscard]] double room() const;
+  [[nodiscard]] double left() const { return room() - booked_; }
+  // What could be added with no frame the later for it.
+  [[nodiscard]] double at_leisure() const;
+  [[nodiscard]] bool full() const { return full_; }
+  [[nodiscard]] bool jammed() const { return jams_ > 0; }
+  [[nodiscard]] double queued_s() const { return queued_s_; }
+
+ private:
+  void judge(double used, double bearable_s, double span_s);
+
+  double forecast_;
+  double capacity_;
+  double share_ = 1;
+  double standing_ = 0;
+  double booked_ = 0;
+  bool full_ = false;
+
+  // Since `since_`.
+  Instant since_ = kNever;
+  std::vector<double> queues_s_;
+  double cost_s_ = 0;
+  double bearable_s_ = 0;
+  bool lacked_ = false;
+
+  double queued_s_ = 0;
+  double floor_s_ = 0;    // The part of the delay that less load has not shortened.
+  double leisure_ = 0;    // Times what is booked.
+  int jams_ = 0;          // Spans in a row in which frames queued far too long,
+  int slow_ = 0;          // and too long at all.
+  double slow_used_ = 0;  // Near the start of those.
+  double slow_queued_s_ = 0;
+  double slow_capacity_ = 0;
+};
+
+}  // namespace leash::relay
