@@ -185,7 +185,8 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   }
   offer.set_detour_us(wire::to_wire(detour));
   to.channel.describe(now, *offer.mutable_intake());
-  slots_.describe(to.link(), offer);
+  offer.set_path_us(wire::to_wire(to.path.get()));
+  slots_.describe(now, to.link(), offer);
 }
 
 void Lender::send_offer(Instant now, Borrower& to) {

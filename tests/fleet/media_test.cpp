@@ -27,6 +27,20 @@ TEST(Media, EachFrameAndAnswerTakesItsAirAndItsPath) {
   EXPECT_EQ(report.places.at("site").metres, report.metres);
 }
 
+// If each call left only once the last had answered, a slot would work for a third of the time.
+TEST(Media, AFarSlotWorksWhileItsAnswersTravel) {
+  const audit::Report report = run(or_throw(parse_scenario(R"(
+    warmup_s = 4
+    duration_s = 8
+    places = [{name = "site", relays = 1}, {name = "zone", relays = 0}]
+    paths = [{between = ["site", "zone"], round_trip_ms = 120}]
+    robots = [{place = "site", count = 10, frame_kb = 4}]
+    servers = [{place = "zone", count = 2, median_ms = 60, sigma = 0.03, tail_share = 0}])")));
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_GT(report.metres, 1);
+  EXPECT_GT(report.pool_busy, 0.4);
+}
+
 class MediumFault : public testing::TestWithParam<std::string> {};
 
 TEST_P(MediumFault, StopsTheFleetUntilItIsUndone) {

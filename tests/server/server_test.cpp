@@ -97,6 +97,86 @@ TEST_F(ServerTest, AnAnswerNamesItsFrameAndTheBytesThatTheModelSaw) {
   EXPECT_EQ(relay_.offer.free(), 1);
 }
 
+// Its model has shown that a call takes 80 ms.
+class WaitingTest : public ServerTest {
+ protected:
+  WaitingTest() {
+    host_.latency = 80ms;
+    host_.output = [](std::uint64_t frame) {
+      return rig::straight_ahead(static_cast<float>(frame));
+    };
+    relay_.ask(1);
+    board_.run_for(100ms);
+    relay_.answers.clear();
+  }
+
+  static wire::Envelope ahead(std::uint64_t frame, Duration budget = 450ms) {
+    wire::Envelope message = PuppetRelay::request(frame);
+    message.mutable_request()->set_may_wait(true);
+    message.mutable_request()->set_budget_us(budget / 1us);
+    return message;
+  }
+};
+
+TEST_F(WaitingTest, OneCallWaitsAndStartsAsTheLastEnds) {
+  for (const int frame : {10, 11, 12}) relay_.ask(ahead(frame));
+  board_.run_for(10ms);
+  EXPECT_THAT(relay_.offer.frees_in_us(), ElementsAre(testing::Gt(150'000)));
+  board_.run_for(155ms);
+  ASSERT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::ANSWERED, Answer::ANSWERED));
+  const Answer& last = relay_.answers.back();
+  EXPECT_EQ(last.frame().number(), 11);
+  EXPECT_EQ(last.output().values(0), 11);
+  EXPECT_NEAR(last.waited_us(), 80'000, 1'000);
+  EXPECT_NEAR(last.took_us(), 80'000, 1'000);
+}
+
+TEST_F(WaitingTest, ARelayThatDoesNotAskForItGetsNoWait) {
+  for (const int frame : {10, 11}) relay_.ask(frame);
+  board_.run_for(10ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED));
+}
+
+TEST_F(WaitingTest, ARowThatCouldNoLongerEndInTimeIsHandedBack) {
+  relay_.ask(ahead(10));
+  relay_.ask(ahead(11, 120ms));
+  board_.run_for(200ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::ANSWERED));
+  EXPECT_THAT(host_.frames, ElementsAre(1, 10));
+}
+
+TEST_F(WaitingTest, ACallThatRunsLongIsNoLongerForeseenAndHoldsNoOtherForLong) {
+  host_.latency = 400ms;
+  for (const int frame : {10, 11}) relay_.ask(ahead(frame));
+  board_.run_for(98ms);
+  EXPECT_THAT(relay_.offer.frees_in_us(), IsEmpty());
+  board_.run_for(10ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED));
+}
+
+TEST_F(WaitingTest, ARowIsNotRunOnceItIsCancelledOrItsVersionHasGone) {
+  wire::Envelope cancel;
+  cancel.mutable_cancel()->set_request(11);
+  wire::Envelope pinned = ahead(12);
+  pinned.mutable_request()->set_model_version("v1");
+  for (const wire::Envelope& message : {ahead(10), ahead(11), cancel, pinned}) {
+    relay_.ask(message);
+    board_.run_for(5ms);
+  }
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED));
+  host_.warm_up("v2");
+  board_.run_for(200ms);
+  EXPECT_THAT(host_.frames, ElementsAre(1, 10));
+}
+
+TEST_F(WaitingTest, ADrainEndsOnlyOnceTheWaitingCallHasItsAnswer) {
+  for (const int frame : {10, 11}) relay_.ask(ahead(frame));
+  board_.run_for(5ms);
+  host_.server.drain(board_.now());
+  while (!host_.server.drained()) board_.run_for(1ms);
+  EXPECT_EQ(host_.server.view().answered, 3);
+}
+
 TEST_F(ServerTest, FrameElevenNeverGetsFrameTensLateAnswer) {
   host_.can_cancel = false;
   host_.output = [](std::uint64_t frame) { return rig::straight_ahead(static_cast<float>(frame)); };

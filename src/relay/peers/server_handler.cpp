@@ -13,7 +13,7 @@ constexpr float kLevelOfNoNeed = 1e9;
 void ServerHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   parts_.pool.add(now, link, peer.name);
   parts_.pool.find(link)->pool = peer.pool;
-  parts_.pool.find(link)->on_carrying = [this, link] { watch_courier(*parts_.pool.find(link)); };
+  parts_.pool.find(link)->on_sent = [this, link] { watch(*parts_.pool.find(link)); };
 }
 
 bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& message) {
@@ -34,8 +34,7 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
     if (answer.has_output() && is_cleared(server)) on_copy(now, message);
     return true;
   }
-  std::optional<Job> job = server.finish(answer.request());
-  if (job) job->waited = Duration(answer.waited_us());
+  const std::optional<Job> job = server.finish(now, answer);
   RobotLink* robot = job ? parts_.delivery.on_answer(now, server, *job, answer) : nullptr;
   if (!job) parts_.counts.add(Event::kAnswerStale);
   if (answer.has_offer()) on_offer(now, server, *answer.mutable_offer());
@@ -90,20 +89,25 @@ void ServerHandler::on_copy(Instant now, wire::Envelope& message) {
   if (wire::Channel* relay = parts_.mesh.channel_to(copy.copy_for())) relay->send(message);
 }
 
-void ServerHandler::watch_courier(const ServerLink& server) {
-  carrying_.insert(server.channel.link());
-  next_carry_ = std::min(next_carry_, server.courier.next_timer());
+void ServerHandler::watch(ServerLink& server) {
+  const Instant at = server.next_timer();
+  if (at == server.wake_at) return;
+  wakes_.erase({std::exchange(server.wake_at, at), server.channel.link()});
+  if (at != kNever) wakes_.emplace(at, server.channel.link());
 }
 
-void ServerHandler::carry(Instant now) {
-  next_carry_ = kNever;
-  std::erase_if(carrying_, [&](LinkId link) {
-    ServerLink* server = parts_.pool.find(link);
-    if (server == nullptr) return true;
-    server->courier.on_timer(now, server->channel);
-    next_carry_ = std::min(next_carry_, server->courier.next_timer());
-    return !server->courier.busy();
-  });
+void ServerHandler::on_timer(Instant now) {
+  // A link may ask to be woken again at once. It then waits for the next turn of the loop.
+  for (std::size_t left = wakes_.size(); left > 0 && next_timer() <= now; --left) {
+    ServerLink* server = parts_.pool.find(wakes_.extract(wakes_.begin()).value().second);
+    if (server == nullptr) continue;
+    server->wake_at = kNever;
+    const int had = server->free();
+    server->on_timer(now);
+    watch(*server);
+    if (server->tier != nullptr) server->tier->file(*server);
+    if (server->free() > had) parts_.scheduler.on_offer(now, *server);
+  }
 }
 
 }  // namespace leash::relay

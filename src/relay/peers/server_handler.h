@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "relay/peers/parts.h"
 
@@ -15,10 +16,12 @@ class ServerHandler {
   // False if it is no message of a server.
   bool on_message(Instant now, ServerLink& server, wire::Envelope& message);
 
-  // The server's requests may be going in parts, so carry() will see to them.
-  void watch_courier(const ServerLink& server);
-  void carry(Instant now);
-  [[nodiscard]] Instant next_carry() const { return next_carry_; }
+  // Call it whenever the link's own next_timer() may have moved.
+  void watch(ServerLink& server);
+  void on_timer(Instant now);
+  [[nodiscard]] Instant next_timer() const {
+    return wakes_.empty() ? kNever : wakes_.begin()->first;
+  }
 
  private:
   [[nodiscard]] bool is_cleared(const ServerLink& server) const {
@@ -30,8 +33,7 @@ class ServerHandler {
 
   Parts& parts_;
   const wire::Network& network_;
-  std::set<LinkId> carrying_;
-  Instant next_carry_ = kNever;
+  std::set<std::pair<Instant, LinkId>> wakes_;
 };
 
 }  // namespace leash::relay

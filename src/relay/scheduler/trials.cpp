@@ -61,7 +61,7 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
   if (robot.prospect.shunned == 0) return nullptr;
   for (Tier& tier : pool.tiers()) {
     if ((robot.prospect.shunned & tier.bit()) == 0 || tier.idle() == 0) continue;
-    if (from_seconds(tier.call_s(1)) > robot.deadline(now, robot.held.window) - now) continue;
+    if (from_seconds(tier.answer_s(1)) > robot.deadline(now, robot.held.window) - now) continue;
     const bool costs = trial_costs(robot, tier);
     Trust& trust = robot.standing.versions[tier.version].trust;
     if (now + kTrialSlack < trust.tried + trust.trial_gap(costs)) continue;
