@@ -27,6 +27,8 @@ struct Options {
   int expire_after_ms = 500;
   bool single_packets = false;
   bool in_step = false;
+  ModelOptions model;
+  int busy_loops = 0;
   std::size_t threads = 8;
   int warmup_s = 6;
   int duration_s = 15;
@@ -37,6 +39,7 @@ struct Cluster {
   io::Keyring keyring = io::new_keyring();
   std::vector<std::string> addresses;
   std::vector<lab::Child> relays;
+  std::vector<cpu_set_t> cpus;  // Each relay's.
 };
 
 // Takes the last of this thread's CPUs away from it. A relay that shared one with the load would
@@ -66,7 +69,7 @@ Cluster start_relays(const Options& options, const fs::path& folder) {
         "name = 'relay-{0}'\naddress = '{1}'\nlisten = '{1}'\nrelays = '{2}'\n"
         "http = '127.0.0.1:0'\nkeyring = 'keyring.toml'\nuplink = '{3}'\n",
         i, cluster.addresses.back(), cluster.addresses.front(), options.uplink);
-    const cpu_set_t cpu = reserve_cpu();
+    const cpu_set_t cpu = cluster.cpus.emplace_back(reserve_cpu());
     cluster.relays.push_back(lab::Child::start("relay", "relay", [&]() -> Result<> {
                                sched_setaffinity(0, sizeof cpu, &cpu);
                                execl(options.program.c_str(), "leash", "relay", config.c_str(),
@@ -75,6 +78,20 @@ Cluster start_relays(const Options& options, const fs::path& folder) {
                              }).value());
   }
   return cluster;
+}
+
+std::vector<std::jthread> start_busy_loops(const Options& options, const Cluster& cluster) {
+  std::vector<std::jthread> loops;
+  for (const cpu_set_t& cpu : cluster.cpus) {
+    for (int i = 0; i < options.busy_loops; ++i) {
+      loops.emplace_back([cpu](const std::stop_token& stop) {
+        sched_setaffinity(0, sizeof cpu, &cpu);
+        while (!stop.stop_requested()) {
+        }
+      });
+    }
+  }
+  return loops;
 }
 
 // Runs every `threads`th node, from `first`, and measures from `start` on.
@@ -89,7 +106,8 @@ Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::s
               std::string(options.frame_kb * 1000, 'j'),
               options.expire_after_ms * 1ms,
               !options.single_packets,
-              options.in_step};
+              options.in_step,
+              options.model};
   const auto key = [&](wire::Role role, std::size_t index) {
     return io::derive_key(cluster.keyring.secrets.back(),
                           {fmt::format("{}s:{}", io::to_string(role), index), role});
@@ -150,6 +168,7 @@ void run(const Options& options) {
   std::string folder = fs::temp_directory_path() / "relay-load-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) throw std::runtime_error("cannot make " + folder);
   Cluster cluster = start_relays(options, folder);
+  const std::vector<std::jthread> busy_loops = start_busy_loops(options, cluster);
   const io::Clock& clock = io::system_clock();
   const Instant start = clock.now() + options.warmup_s * 1s;
   Trips trips(options.robots * options.relays);
@@ -189,6 +208,8 @@ void run(const Options& options) {
              sum(&Tally::frames_sent) / robot_seconds,
              sum(&Tally::radio_bytes) / robot_seconds / 1000,
              100 * sum(&Tally::fresh_ticks) / sum(&Tally::ticks));
+  fmt::print("on a plan: {:.0f} robots for each relay\n",
+             static_cast<double>(options.robots) * sum(&Tally::fresh_ticks) / sum(&Tally::ticks));
   print_times("frame to server", tallies, &Tally::frame_times, relay_seconds);
   print_times("answer to robot", tallies, &Tally::answer_times, relay_seconds);
   print_times("both", tallies, &Tally::plan_times, relay_seconds);
@@ -214,6 +235,13 @@ int main(int argc, char** argv) try {
   app.add_flag("--single-packets", options.single_packets,
                "Frames come packet by packet, as if no network card joined them");
   app.add_flag("--in-step", options.in_step, "All cameras fire at the same instant");
+  app.add_option("--median-ms", options.model.median_ms, "Of a call with one frame")
+      ->check(CLI::Range(1, 450));
+  app.add_option("--batch", options.model.batch, "The most frames in a call")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--slots", options.model.slots, "Of each server")->check(CLI::Range(1, 256));
+  app.add_option("--busy-loops", options.busy_loops, "That share each relay's core")
+      ->check(CLI::Range(0, 100));
   app.add_option("--threads", options.threads, "Of the load")->check(count);
   app.add_option("--warmup-s", options.warmup_s)->check(count);
   app.add_option("--duration-s", options.duration_s)->check(count);

@@ -11,6 +11,12 @@
 
 namespace leash::bench {
 
+struct ModelOptions {
+  double median_ms = 350;
+  int batch = 1;
+  int slots = 1;
+};
+
 // What the nodes of one thread share.
 struct Stage {
   io::Loop& loop;
@@ -21,6 +27,7 @@ struct Stage {
   Duration expire_after;
   bool joins_bursts;
   bool in_step;
+  ModelOptions model;
 };
 
 std::unique_ptr<wire::Node> make_robot(Stage& stage, const io::NodeKey& key, std::size_t index);

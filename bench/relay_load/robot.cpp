@@ -88,7 +88,8 @@ class LoadRobot final : public wire::Node, private robot::PilotPorts {
     const Instant captured = now - (now - next_frame_) % kFramePeriod;
     next_frame_ = captured + kFramePeriod;
     const FrameNumber number{++frames_};
-    const std::array<float, 5> state{};
+    const std::array<float, 5> state{
+        static_cast<float>(static_cast<std::uint64_t>(settings_.boot))};
     socket_.leaving = &stage_.trips.of(settings_.boot, number);
     if (robot_.on_frame(now, {number, captured, stage_.image, state}).value()) {
       ++stage_.tally.frames_sent;

@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <cmath>
+#include <map>
 #include <random>
 
 #include "base/random.h"
@@ -10,7 +11,9 @@
 namespace leash::bench {
 namespace {
 
-// One slot, which takes about 350 ms to say "straight on".
+constexpr double kBatchCost = 0.13;  // Of each further row, against the first.
+
+// Each slot sleeps, and then says "straight on", with a weave that differs between robots.
 class LoadServer final : public wire::Node, private server::Model {
  public:
   LoadServer(Stage& stage, const io::NodeKey& key)
@@ -18,8 +21,9 @@ class LoadServer final : public wire::Node, private server::Model {
         random_(stable_hash(key.claim.identity.name)),
         socket_(stage.loop, true),
         network_(stage.loop, socket_, key, {}),
-        server_(stage.loop.clock().now(), {key.claim.identity.name, stage.relays}, network_, *this,
-                random_()) {
+        server_(stage.loop.clock().now(),
+                {key.claim.identity.name, stage.relays, stage.model.slots, stage.model.batch},
+                network_, *this, random_()) {
     server_.on_model_ready(stage.loop.clock().now(), "load-1");
     network_.drive(*this);
   }
@@ -32,43 +36,76 @@ class LoadServer final : public wire::Node, private server::Model {
     server_.on_datagram(now, link, datagram);
   }
   void on_timer(Instant now) override {
-    if (now >= done_at_) answer(now);
+    while (!calls_.empty() && now >= calls_.begin()->first) answer(now);
     if (now >= server_.next_timer()) server_.on_timer(now);
   }
   [[nodiscard]] Instant next_timer() const override {
-    return std::min(done_at_, server_.next_timer());
+    return std::min(calls_.empty() ? kNever : calls_.begin()->first, server_.next_timer());
   }
 
  private:
+  struct Row {
+    Trip* trip;
+    float x;
+  };
+  struct Call {
+    server::CallId id;
+    std::vector<Row> rows;
+    bool cancelled = false;
+  };
+
   void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
-  void cancel(Instant now, server::CallId /*call*/) override {
-    done_at_ = now;
-    trip_ = nullptr;
+  void cancel(Instant now, server::CallId id) override {
+    const auto found = std::ranges::find(calls_, id, [](auto& call) { return call.second.id; });
+    if (found == calls_.end()) return;
+    auto call = calls_.extract(found);
+    call.key() = now;
+    call.mapped().cancelled = true;
+    calls_.insert(std::move(call));
   }
   void start(Instant now, const server::ModelCall& call) override {
-    trip_ = &stage_.trips.of(call.rows.front().boot, call.rows.front().frame);
-    // Until this slot was free, the frame was waiting for it and not for the relay.
-    trip_->outbound = socket_.last_arrival() - std::max(trip_->left.load(), freed_);
-    stage_.tally.frame_times.push_back(trip_->outbound);
-    call_ = call.id;
-    done_at_ = now + from_seconds(std::lognormal_distribution(std::log(0.35), 0.12)(random_));
+    Call running{call.id};
+    for (const server::ModelRow& row : call.rows) {
+      Trip* trip = row.robot.empty() ? nullptr : &stage_.trips.of(row.boot, row.frame);
+      running.rows.push_back({trip, row.observation.state(0)});
+    }
+    // Until a slot was free, and its batch was full, a frame was not waiting for the relay.
+    WallTime last = freed_;
+    for (const Row& row : running.rows) {
+      if (row.trip != nullptr) last = std::max(last, row.trip->left.load());
+    }
+    for (const Row& row : running.rows) {
+      if (row.trip == nullptr) continue;
+      row.trip->outbound = std::max<Duration>(0us, socket_.last_arrival() - last);
+      stage_.tally.frame_times.push_back(row.trip->outbound);
+    }
+    const double stretch = 1 + kBatchCost * static_cast<double>(call.rows.size() - 1);
+    const double s =
+        stretch * stage_.model.median_ms / 1e3 * std::lognormal_distribution(0.0, 0.12)(random_);
+    calls_.emplace(now + from_seconds(s), std::move(running));
   }
 
   void answer(Instant now) {
-    done_at_ = kNever;
-    freed_ = stage_.loop.clock().wall();
-    if (trip_ == nullptr) return server_.on_model_done(now, call_, {fail("cancelled")});
-    wire::ModelOutput output;
-    output.set_step_us(100'000);
-    output.set_linear_scale(1);
-    output.set_angular_scale(1);
-    output.mutable_version()->set_name("load-1");
-    for (int step = 0; step < 20; ++step) {
-      output.add_values(1);
-      output.add_values(0.01F);
+    const Call call = std::move(calls_.extract(calls_.begin()).mapped());
+    const WallTime wall = stage_.loop.clock().wall();
+    if (std::ssize(calls_) + 1 == stage_.model.slots) freed_ = wall;
+    server::ModelOutputs outputs(call.rows.size(), fail("cancelled"));
+    for (std::size_t i = 0; i < call.rows.size() && !call.cancelled; ++i) {
+      wire::ModelOutput output;
+      output.set_step_us(100'000);
+      output.set_linear_scale(1);
+      output.set_angular_scale(1);
+      output.mutable_version()->set_name("load-1");
+      output.mutable_version()->set_load("only");
+      Random weave(static_cast<std::uint64_t>(call.rows[i].x));
+      for (int step = 0; step < 20; ++step) {
+        output.add_values(1);
+        output.add_values(static_cast<float>(weave.uniform(-0.5, 0.5)));
+      }
+      if (call.rows[i].trip != nullptr) call.rows[i].trip->left = wall;
+      outputs[i] = std::move(output);
     }
-    trip_->left = freed_;
-    server_.on_model_done(now, call_, {std::move(output)});
+    server_.on_model_done(now, call.id, std::move(outputs));
   }
 
   Stage& stage_;
@@ -76,10 +113,8 @@ class LoadServer final : public wire::Node, private server::Model {
   MeteredSocket socket_;
   io::SecureNetwork network_;
   server::Server server_;
-  server::CallId call_{};
-  Instant done_at_ = kNever;
+  std::multimap<Instant, Call> calls_;
   WallTime freed_;
-  Trip* trip_ = nullptr;
 };
 
 }  // namespace
