@@ -26,7 +26,7 @@ std::vector<Motor>::iterator after_a_gap(Doctor& run) {
   auto& rows = run.robot().motors;
   const auto before = std::ranges::adjacent_find(rows, [](const Motor& last, const Motor& row) {
     return last.source == Source::kPlan && row.source == Source::kBrake &&
-           row.tick > last.tick + 1 && last.velocity.linear_um_s > 400'000;
+           row.tick > last.tick + 1 && last.velocity.linear_um_s > 310'000;
   });
   if (before == rows.end()) throw std::runtime_error("no base drove through a freeze");
   return before + 1;
@@ -73,7 +73,8 @@ TEST(Bases, AStopByTheTimeoutIsTimedExactly) {
     const Duration ramp = 1us * (brake->velocity.linear_um_s / 4);
     ASSERT_GT(ramp, 150ms);
     // The base is left to brake by itself from then, and shows that it rests a row too late.
-    const Instant lapses = brake->sent + 300ms + over - ramp;
+    const Duration blend = kTickPeriod + ramp - 1us * (brake[-1].velocity.linear_um_s / 4);
+    const Instant lapses = brake->sent + blend + 300ms + over - ramp;
     const auto rest = std::find_if(brake, rows.end(),
                                    [&](const Motor& row) { return row.at > brake->at + 330ms; });
     Motor own = *brake;

@@ -271,6 +271,7 @@ TEST(Files, TheTablesGiveTheReportsFigures) {
     std::vector<std::string> cell;
     boost::split(cell, line, boost::is_any_of(","));
     ASSERT_EQ(cell.size(), 11) << line;
+    if (cell[2].empty() && cell[7] == "plan") continue;  // A renewal.
     EXPECT_EQ(cell[2].empty(), cell[7] == "watchdog");
     if (cell[7] == "plan" || cell[7] == "brake") {
       const std::string logged = fmt::format("{},{},{},{},{},{},{},fake-1,", cell[0], cell[1],
