@@ -67,6 +67,13 @@ struct BudgetInput {
   std::string name;
 };
 
+// A number for each row, from which a sampling policy draws its noise. A frame that is replayed has
+// the same one, so the policy's batches can be proved. It is off by default because a stock model
+// does not know the input. Name it for any model that samples (journal/named-loads.md).
+struct SeedInput {
+  std::string name;
+};
+
 // A text that no other row ever has. A model that sends it back proves whose answer it gave.
 // KServe's requests have an id of their own, so there it is off by default: it shows only that the
 // rows of this one output keep their order (journal/model-calls.md).
@@ -110,7 +117,7 @@ struct Config {
   // (journal/model-adapters.md has the adapters' design, and no figure for this).
   bool batch = false;
   // The most rows in one call. Batches gained half in metres on one simulated site and 85% on
-  // another, but four lost 3 to 8%, since each batch carries a known row. They are off by default
+  // another. Four sites lost 3 to 8% with a model that names no load. Batches are off by default
   // because the model must take rows. Raise it if it does, and a row adds little to a call's time
   // (journal/known-row.md).
   std::size_t max_batch = 1;
@@ -123,6 +130,7 @@ struct Config {
   EchoInput echo{.name = url.protocol == Protocol::kOpenpi ? "request_id" : ""};
   InstructionInput instruction;
   BudgetInput budget;
+  SeedInput seed;
   Output output;
 
   [[nodiscard]] bool sends_jpegs() const {

@@ -153,6 +153,10 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
     const std::array budget_ms{static_cast<float>(to_seconds(budget) * 1000)};
     made.emplace_back(float_tensor(config.budget.name, {1}, budget_ms));
   }
+  if (!config.seed.name.empty()) {
+    const std::array seed{static_cast<double>(observation.seed())};
+    made.emplace_back(number_tensor(config.seed.name, Type::kInt64, seed));
+  }
   Tensors inputs;
   for (Result<Tensor>& tensor : made) {
     if (!tensor) return tl::unexpected(tensor.error());
@@ -176,6 +180,7 @@ wire::Observation sample_observation(const Config& config, std::size_t sample) {
   const ImageInput& image = config.image;
   wire::Observation observation;
   observation.set_instruction(config.instruction.warm_up);
+  observation.set_seed(sample);
   observation.mutable_state()->Resize(wire::kMaxStateValues, 0);
   std::string rgb(kColours * image.width * image.height, '\x80');
   if (sample > 0) {

@@ -165,6 +165,7 @@ void read_inputs(config::Table model, Config& config) {
   config.instruction.name = names.read(instruction, config.instruction.name);
   config.instruction.warm_up = instruction.text("warm_up", config.instruction.warm_up);
   config.budget.name = names.read(model.table("budget"), "");
+  config.seed.name = names.read(model.table("seed"), "");
   config::Table echo = model.table("echo");
   config.echo = {names.read(echo, config.echo.name), echo.has("name")};
   if (config.url.protocol == Protocol::kOpenpi && config.echo.name.empty() &&

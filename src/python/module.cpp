@@ -181,7 +181,7 @@ PYBIND11_MODULE(leash, module) {
   bind_robot(module);
   // Only a model's process has to have the packages that these need.
   module.def("__getattr__", [](const std::string& name) -> py::object {
-    if (name != "serve" && name != "ServedModel") {
+    if (name != "serve" && name != "ServedModel" && name != "noise") {
       throw py::attribute_error("module 'leash' has no attribute '" + name + "'");
     }
     return py::module_::import("leash.serving").attr(name.c_str());

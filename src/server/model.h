@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,9 @@ namespace leash::server {
 
 // No answer is of use later than this after its request.
 inline constexpr Duration kLongestBudget = 500ms;
+
+// A frame's seed is less than this, so that it fits any library's type.
+inline constexpr std::uint64_t kFrameSeeds = std::uint64_t{1} << 31;
 
 // Tells the operator why a model gets less than its config allows.
 using Warn = std::function<void(const std::string&)>;
@@ -94,6 +98,8 @@ class Model {
   // Offers an idle slot to a model that has not answered of late, so that it can see whether it
   // still does. If it is taken, `call` ends as any other, and its outputs mean nothing.
   virtual bool start_check(Instant /*now*/, CallId /*call*/) { return false; }
+  // A frame that the model should take, and that differs with the number. None: it has no such.
+  virtual std::optional<wire::Observation> make_up_frame(std::size_t /*number*/) { return {}; }
   // How many calls the model says that it runs at once. Zero: it does not say.
   [[nodiscard]] virtual int stated_width() { return 0; }
 };

@@ -45,7 +45,7 @@ class Batches : public testing::TestWithParam<Protocol>, protected AdapterRig {
       measured_.emplace(*model_, server_, server::Capacity{1, static_cast<int>(config_.max_batch)},
                         1, [this](const std::string& warning) { warnings_.push_back(warning); });
       model_->open({}, clock_);
-      loop_.run();
+      while (!server_.is_ready) loop_.run();
     }
     for (int frame = 1; frame <= 40; ++frame) {
       call(frames({static_cast<float>(100 + frame)}));
@@ -98,12 +98,13 @@ class Batches : public testing::TestWithParam<Protocol>, protected AdapterRig {
   } clock_{*this};
 
   struct Server final : server::ModelListener {
-    void on_model_ready(Instant, const std::string&) override {}
+    void on_model_ready(Instant, const std::string&) override { is_ready = true; }
     void on_model_lost(Instant) override {}
     void on_model_done(Instant, server::CallId, server::ModelOutputs done) override {
       outputs = std::move(done);
     }
     std::optional<server::ModelOutputs> outputs;
+    bool is_ready = false;
   } server_;
 
   std::optional<server::MeasuredModel> measured_;

@@ -29,7 +29,7 @@ class Yard final : private Model, private ModelListener {
 
   void work_for(Duration time) {
     for (const Instant end = now + time; now < end;) {
-      if (!model.start_trial(now, {})) start_real_call();
+      if (running_.empty() && !model.start_trial(now, {})) start_real_call();
       while (!running_.empty()) {
         auto [id, outputs] = std::move(running_.front());
         running_.pop_front();
@@ -39,6 +39,14 @@ class Yard final : private Model, private ModelListener {
         if (is_lost) model.on_model_ready(now += 3s, version);
       }
     }
+  }
+
+  // The model starts again under that load, and rehearses.
+  void restart_as(const std::string& new_load) {
+    load = new_load;
+    makes_up_frames = true;
+    model.on_model_lost(now);
+    model.on_model_ready(now, version);
   }
 
   [[nodiscard]] int rows() const { return model.capacity().rows; }
@@ -58,6 +66,8 @@ class Yard final : private Model, private ModelListener {
   Random random;
   Instant now;
   std::string version = "v1";
+  std::string load;
+  bool makes_up_frames = false;
   std::vector<std::string> instructions = std::vector<std::string>(10, "left");  // Of each robot.
   std::function<wire::ModelOutput(const wire::Observation&)> policy = [](const auto& frame) {
     return steer(frame, frame.instruction());
@@ -89,6 +99,13 @@ class Yard final : private Model, private ModelListener {
 
   void open(Instant /*now*/, ModelListener& /*listener*/) override {}
   void cancel(Instant /*now*/, CallId /*call*/) override {}
+  std::optional<wire::Observation> make_up_frame(std::size_t number) override {
+    wire::Observation frame;
+    frame.set_instruction(fmt::format("left {}", number));
+    frame.add_state(0);
+    frame.add_state(static_cast<float>(number));
+    return makes_up_frames ? std::optional(frame) : std::nullopt;
+  }
   void start(Instant /*now*/, const ModelCall& call) override {
     ModelOutputs outputs;
     for (const ModelRow& row : call.rows) outputs.emplace_back(policy(row.observation));
@@ -96,6 +113,7 @@ class Yard final : private Model, private ModelListener {
     for (RowOutput& output : outputs) {
       if (!output) continue;
       output->mutable_version()->set_name(version);
+      output->mutable_version()->set_load(load);
       for (float& value : *output->mutable_values()) {
         value += static_cast<float>(random.uniform(-noise, noise));
       }
@@ -145,13 +163,15 @@ void reverse_named_values(const ModelCall& /*call*/, ModelOutputs& outputs) {
 // robot on an answer that is not its own.
 void expect_caught(const std::function<void(const ModelCall&, ModelOutputs&)>& flaw,
                    const std::function<void(Yard&)>& story) {
-  for (int seed = 0; seed < kTries; ++seed) {
+  for (int seed = 0; seed < 2 * kTries; ++seed) {
     Yard sound(4, seed);
+    if (seed >= kTries) sound.restart_as("named");
     story(sound);
     EXPECT_GT(sound.batched, sound.answered / 2) << seed;
     EXPECT_EQ(sound.wrong, 0) << seed;
     Yard flawed(4, seed);
     flawed.flaw = flaw;
+    if (seed >= kTries) flawed.restart_as("named");
     story(flawed);
     EXPECT_GT(flawed.answered, 500) << seed;
     EXPECT_EQ(flawed.wrong, 0) << seed;
@@ -357,8 +377,9 @@ TEST(Batches, ComeBackWhenAReloadOnlyChangesThePlans) {
 }
 
 TEST(Batches, OfAModelThatMixesRowsNowAndThenAreSoonGivenUp) {
-  for (int seed = 0; seed < 4; ++seed) {
+  for (int seed = 0; seed < 8; ++seed) {
     Yard yard(4, seed);
+    if (seed >= 4) yard.load = "named";
     yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
       if (yard.random.chance(0.2)) reverse_rows(call, outputs);
     };
@@ -410,6 +431,56 @@ TEST(Batches, OfASizeThatKillsTheModelAreTriedEverMoreRarely) {
   yard.work_for(10min);
   EXPECT_THAT(deaths, testing::AllOf(testing::Ge(3), testing::Le(5)));
   EXPECT_EQ(yard.rows(), 3);
+}
+
+TEST(Batches, ThatKillTheModelAreNotTriedAfreshOnEachLoadThatFollows) {
+  Yard yard(8, 1);
+  int deaths = 0;
+  yard.flaw = [&](const ModelCall& /*call*/, ModelOutputs& outputs) {
+    if (outputs.size() <= 4) return;
+    yard.load = std::to_string(++deaths);
+    Failure death({"the connection ended"});
+    death.lost = true;
+    if (deaths < 100) std::ranges::fill(outputs, tl::unexpected(death));
+  };
+  yard.restart_as("0");
+  yard.work_for(10min);
+  EXPECT_THAT(deaths, testing::AllOf(testing::Ge(3), testing::Le(5)));
+  EXPECT_EQ(yard.rows(), 4);
+}
+
+TEST(Batches, OfANamedLoadHaveOnlyAnOccasionalKnownRow) {
+  Yard yard(8, 1);
+  yard.restart_as("named");
+  yard.work_for(20s);
+  int batches = 0;
+  int known = 0;
+  yard.flaw = [&](const ModelCall& call, ModelOutputs& /*outputs*/) {
+    if (call.trial || call.rows.size() == 1) return;
+    ++batches;
+    known += call.rows.back().robot.empty() ? 1 : 0;
+  };
+  yard.work_for(2min);
+  EXPECT_EQ(yard.rows(), 8);
+  EXPECT_NEAR(1.0 * batches / known, 16, 1);
+}
+
+TEST(Batches, AllHaveAKnownRowOnceALoadsNameHasProvedFalse) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(8, seed);
+    yard.restart_as("from a config");
+    yard.work_for(20s);
+    yard.flaw = reverse_rows;
+    yard.work_for(2s);
+    EXPECT_EQ(yard.rows(), 1) << seed;
+    yard.wrong = yard.answered = 0;
+    yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
+      if (!call.trial) reverse_rows(call, outputs);
+    };
+    yard.work_for(1min);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 200) << seed;
+  }
 }
 
 TEST(Batches, GoOnWhileACanaryAnswersSomeCalls) {

@@ -119,6 +119,9 @@ std::string quick(const std::string& keys) {
   return "median_ms = 72, tail_from_ms = 93, batch_cost = 0.13, " + keys;
 }
 
+// Each of its batches has a known row.
+std::string unnamed(const std::string& keys) { return quick("names_loads = false, " + keys); }
+
 struct Kind {
   std::string keys;
   Capacity capacity;
@@ -167,9 +170,9 @@ std::vector<Kind> kinds() {
           {"slots = 16, runs_at_once = 4", {4}, 6s},
           {batcher, {1, 8, true, true}, 2s},
           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
-          // These serve while they prove each size.
-          {batcher + ", batch = 16", {1, 15}, 10s},
-          {quick("slots = 4, batch = 8"), {4, 7}, 3s}};
+          {batcher + ", batch = 16, names_loads = false", {1, 15}, 10s},
+          {unnamed("slots = 4, batch = 8"), {4, 7}, 3s},
+          {quick("slots = 4, batch = 8"), {4, 8}, 5s}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, KindOfModel, testing::ValuesIn(kinds()));
@@ -367,16 +370,28 @@ TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
     Measured measured(
         fmt::format("batch = 64, median_ms = 20, tail_share = 0, fails_over_rows = {}", rows), 1);
     measured.work_for(1min);
-    // A batch that holds every robot's frame holds the known one too, and so needs a second.
-    EXPECT_EQ(measured.rows(), std::max(1, rows - (rows > kRobots ? 2 : 1)));
+    EXPECT_EQ(measured.rows(), rows < kLeastBatch ? 1 : rows);
     EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
   }
 }
 
-TEST(MeasuredModel, SizesThatNobodyAsksForAreTriedOnlyNowAndThen) {
-  Measured measured(quick("batch = 32"), 1);
+TEST(MeasuredModel, ProvesAndCompilesAllSizesBeforeItJoins) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Measured measured(quick("batch = 16, compile_ms = 1000, tail_share = 0"), seed);
+    measured.largest_call = 2;
+    measured.work_for(16s);
+    EXPECT_EQ(measured.answered, 0);
+    for (int step = 0; step < 200 && measured.answered == 0; ++step) measured.work_for(100ms);
+    EXPECT_EQ(measured.rows(), 1) << "made-up frames alone prove nothing";
+    measured.work_for(3s);
+    EXPECT_GE(measured.rows(), 14) << seed;
+  }
+}
+
+TEST(MeasuredModel, SizesThatNobodyAsksForAreTriedOnlyNowAndThenAfterAReload) {
+  Measured measured(unnamed("batch = 32, reloaded_version = 'b', reload_at_s = 15"), 1);
   measured.largest_call = 5;
-  measured.work_for(30s);
+  measured.work_for(45s);
   EXPECT_EQ(measured.rows(), 7);
   measured.largest_call = 8;
   measured.work_for(10s);
@@ -387,9 +402,10 @@ TEST(MeasuredModel, SizesThatNobodyAsksForAreTriedOnlyNowAndThen) {
 
 TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
   for (int seed = 0; seed < kSeeds; ++seed) {
-    Measured measured(quick("batch = 16, tail_cap_ms = 1000, fails_over_rows = 1, failing_from_s = "
-                            "15, failing_for_s = 5"),
-                      seed);
+    Measured measured(
+        unnamed("batch = 16, tail_cap_ms = 1000, fails_over_rows = 1, failing_from_s = "
+                "15, failing_for_s = 5"),
+        seed);
     measured.work_for(15s);
     EXPECT_EQ(measured.rows(), 15) << seed;
     measured.work_for(3s);
@@ -400,7 +416,7 @@ TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
 }
 
 TEST(MeasuredModel, TheTimeToCompileASizeIsNotTakenForItsCost) {
-  Measured measured(quick("batch = 16, compile_ms = 500"), 1);
+  Measured measured(unnamed("batch = 16, compile_ms = 500"), 1);
   measured.work_for(30s);
   ASSERT_EQ(measured.rows(), 15);
   EXPECT_NEAR(measured.ms(15) / (72 * 2.95), 1, 0.1);
@@ -409,11 +425,12 @@ TEST(MeasuredModel, TheTimeToCompileASizeIsNotTakenForItsCost) {
 TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
   for (const auto& [flaw, rows] :
        {std::pair{"computes_rows = 1", 1}, {"computes_rows = 5", 5}, {"reverses_rows = true", 1}}) {
-    for (const char* when : {"", ", reloaded_version = 'b', reload_at_s = 15"}) {
+    for (const char* when : {"", ", reloaded_version = 'b', reload_at_s = 15",
+                             ", reloaded_version = 'fake-1', reload_at_s = 15"}) {
       for (int seed = 0; seed < 20; ++seed) {
         Measured measured(quick(fmt::format("slots = 2, batch = 16, {}{}", flaw, when)), seed);
         measured.work_for(40s);
-        EXPECT_EQ(measured.rows(), std::max(1, rows - 1)) << flaw << when;
+        EXPECT_EQ(measured.rows(), rows) << flaw << when;
         EXPECT_EQ(measured.wrong, 0) << flaw << when;
         EXPECT_GT(measured.answered, 500) << flaw << when;
         EXPECT_THAT(measured.warnings, Contains(HasSubstr(fmt::format("at most {} of 16", rows))));
@@ -446,7 +463,7 @@ TEST(BatchProof, FreakAnswersHideNoFlaw) {
       const std::array both{ModelRow{.observation = frames[0]}, ModelRow{.observation = frames[1]}};
       const auto rows = std::span(both).first(proof.rows() > 1 ? 2 : 1);
       std::vector<ModelRow> all(rows.begin(), rows.end());
-      const Known known = rows.size() > 1 ? proof.known_for(rows) : Known();
+      const Known known = rows.size() > 1 ? proof.sentinel().known_for(rows) : Known();
       if (known.last) all.push_back({.observation = known.last->observation});
       const ModelOutputs outputs = answer(all);
       if (!known.last) proof.take_single(rows[0], outputs[0]);
@@ -492,7 +509,7 @@ TEST(MeasuredModel, AnOrderThatTheModelRejectsCostsNoSize) {
   Measured measured(quick("batch = 16"), 1);
   measured.frames[7].set_instruction("dance");
   measured.work_for(15s);
-  EXPECT_EQ(measured.share_at({1, 15}, 60s), 1);
+  EXPECT_EQ(measured.share_at({1, 16}, 60s), 1);
 }
 
 TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
@@ -501,8 +518,7 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
     Measured measured(quick("batch = 16"), seed,
                       "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
     const auto near = [&](int rows, double factor, double tolerance) {
-      const int size = rows > 1 ? rows + 1 : 1;  // With the known row.
-      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (size - 1))) - 1) <= tolerance;
+      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (rows - 1))) - 1) <= tolerance;
     };
     measured.work_for(30s);
     const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(15, 1, 0.1);

@@ -437,7 +437,7 @@ TEST_F(BatchTest, ARetestThatTakesTooLongGivesItsSlotBack) {
   ASSERT_EQ(host_.running.size(), 1U);
   const CallId trial = host_.running.begin()->first;
   host_.latency = 100ms;
-  board_.run_for(1800ms);
+  board_.run_for(300ms);
   EXPECT_TRUE(host_.running.contains(trial));
   board_.run_for(300ms);
   EXPECT_FALSE(host_.running.contains(trial));

@@ -59,6 +59,14 @@ void FakeModel::cancel(Instant now, server::CallId call) {
   accelerator_.cancel(now, static_cast<std::uint64_t>(call));
 }
 
+std::optional<wire::Observation> FakeModel::make_up_frame(std::size_t number) {
+  wire::Observation frame;
+  frame.set_instruction("x=5 y=0");
+  Random random(number);
+  for (int i = 0; i < 5; ++i) frame.add_state(static_cast<float>(random.uniform(-0.5, 0.5)));
+  return frame;
+}
+
 Instant FakeModel::next_timer() const { return std::min(ready_at_, accelerator_.next_timer()); }
 
 void FakeModel::on_timer(Instant now) {

@@ -20,6 +20,8 @@ class FakeModel final : public server::Model {
   void open(Instant now, server::ModelListener& listener) override;
   void start(Instant now, const server::ModelCall& call) override;
   void cancel(Instant now, server::CallId call) override;
+  // As an adapter makes them up: a random state, under the warm-up's instruction.
+  std::optional<wire::Observation> make_up_frame(std::size_t number) override;
 
   // For whoever drives the model, never for the server: it would give away the drawn latency.
   // Read it again after every call.

@@ -104,6 +104,7 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
                       TRY(caller.answer({&frame, 1}, config.warm_up_timeout)).front());
   }
   bool shows_order = true;
+  std::string complaint;
   // A random model may need a few tries to show how random it is.
   for (int tries = 4; proof.size() < most;) {
     std::vector<wire::Observation> frames;
@@ -115,12 +116,15 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
     }
     const Result<bool> proved =
         frames.empty() ? false : proof.judge(TRY(caller.answer(frames, config.warm_up_timeout)));
+    if (!proved) complaint = proved.error().message;
     if (frames.empty() || (!proved && proof.is_stalled())) {
       shows_order = false;
       proof.waive_order();
-    } else if (!proved && --tries == 0) {
-      return fail("in a batch, {}: mend the model, or set model.max_batch = {}",
-                  proved.error().message, proof.is_suspended() ? 1 : proof.size());
+    } else if (proof.is_refuted() || (!proved && --tries == 0)) {
+      return fail(
+          "in a batch, {}: mend the model, or set model.max_batch = {}. If it samples, see "
+          "model.seed.name",
+          complaint, proof.is_suspended() ? 1 : proof.size());
     }
   }
   const std::string_view unused =
@@ -134,7 +138,8 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
   return fmt::format(
       "batch    each row got an answer, in calls of 2 to {}. The answers are too alike or too "
       "random "
-      "to show their order, so a server makes single calls until real frames show it\n{}",
+      "to show their order, so a server makes single calls until real frames show it. If the model "
+      "samples, have it take a seed: see model.seed.name\n{}",
       most, unused);
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "models/inputs.h"
 #include "models/models.h"
 #include "models/remote/slot.h"
 
@@ -89,6 +90,11 @@ class RemoteModel final : public server::Model {
     const Instant now = loop_.clock().now();
     const bool is_in_doubt = has_failed_ || now < version_settles_;
     return now - last_answer_ >= (is_in_doubt ? kCheckIfInDoubt : kCheckIfIdle) && check(call);
+  }
+
+  std::optional<wire::Observation> make_up_frame(std::size_t number) override {
+    if (number == 1) spdlog::info("trying the model's sizes of batch before joining the pool");
+    return sample_observation(config_, number);
   }
 
   int stated_width() override {

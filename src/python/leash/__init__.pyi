@@ -3,7 +3,7 @@
 import os
 from typing import Any, Callable, ClassVar, Protocol, Sequence
 
-from .serving import ServedModel as ServedModel, serve as serve
+from .serving import ServedModel as ServedModel, noise as noise, serve as serve
 
 class _HasFileno(Protocol):
     def fileno(self) -> int: ...

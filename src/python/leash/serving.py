@@ -34,7 +34,7 @@ import numpy as np
 import websockets
 from websockets.exceptions import ConnectionClosed
 
-__all__ = ["ServedModel", "serve"]
+__all__ = ["ServedModel", "noise", "serve"]
 
 Infer = Callable[[Dict[str, Any]], Any]
 _MAX_REQUEST_BYTES = 2 ** 30
@@ -47,6 +47,17 @@ def serve(infer: Infer, *, version: str, host: str = "127.0.0.1", port: int = 80
           batched: bool = False, width: int = 1, tls: ssl.SSLContext | None = None) -> None:
     """Serves `infer` until the process is interrupted. See ServedModel, which can also reload."""
     ServedModel(infer, version=version, batched=batched, width=width).serve(host, port, tls)
+
+
+def noise(seed: Any, shape: abc.Sequence[int]) -> Any:
+    """Standard normal float32 noise for a sampling policy, which depends on each row's seed alone.
+
+    `seed` is the input that the server's config names in model.seed.name. The result has the given
+    `shape`, after a first dimension for the rows if the model is `batched`.
+    """
+    seeds = np.asarray(seed)
+    rows = [np.random.default_rng(one).standard_normal(shape, np.float32) for one in seeds.flat]
+    return np.reshape(rows, (*seeds.shape[:-1], *shape))
 
 
 class ServedModel:

@@ -9,26 +9,26 @@ namespace {
 
 constexpr double kProofLastsS = 60;  // The known row tests only one place of each batch.
 constexpr Duration kIdleProofLasts = 5min;
-constexpr Duration kFirstBackOff = 500ms;
-constexpr Duration kLongestBackOff = 16s;
-constexpr Duration kLongestAfterCrash = 1h;
 constexpr int kRowsToShowTheGain = 8;
 // Beyond those, while real calls are far from the limit, trials for more take one part in so many
 // of a slot.
 constexpr int kUnwantedShare = 100;
 // Nor is there a gain to show if, at this size, a frame still costs that share of a single call.
-// One of the rows is the known one.
 constexpr int kRowsToShowNoGain = 4;
 constexpr double kLittleGain = 0.85;
+
+bool is_in_time(const Curve& curve, int size) {
+  return curve.median(size) < kLongestBudget * 9 / 10;
+}
 
 }  // namespace
 
 // Relays group servers by their sizes, so those on the way up are told in few steps.
 int BatchLimit::rows() const {
   const int proved = proof_.size();
-  if (proof_.rows() == 1 || proved == most_ || proved + 1 == failed_at_) return proof_.rows();
-  return std::max(
-      2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - proof_.known_rows());
+  if (proof_.rows() == 1 || proved == most_ || proved + 1 == back_off_.size()) return proof_.rows();
+  return std::max(2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) -
+                         proof_.sentinel().lasting_rows());
 }
 
 void BatchLimit::doubt(int rows) {
@@ -36,23 +36,67 @@ void BatchLimit::doubt(int rows) {
 }
 
 void BatchLimit::on_return() {
-  proof_.suspend();
+  proof_.on_return();
   compiled_ = 1;
+}
+
+void BatchLimit::succeed(const BatchLimit& earlier) {
+  largest_call_ = earlier.largest_call_;
+  back_off_ = earlier.back_off_.for_next_load();
+}
+
+// No batch with a known row has only two.
+int BatchLimit::next_size() const {
+  return std::max(proof_.size() + 1, is_named_ ? 2 : kLeastBatch);
+}
+
+bool BatchLimit::gains_little(const Curve& curve) const {
+  return proof_.size() >= kRowsToShowNoGain &&
+         curve.median(kRowsToShowNoGain) >
+             kLittleGain * (kRowsToShowNoGain - (is_named_ ? 0 : 1)) * curve.median(1);
+}
+
+bool BatchLimit::rehearses(const Curve& curve) const {
+  const bool has_failed = back_off_.size() > 0 && !back_off_.allows(Instant::min(), next_size());
+  return !has_joined_ && !has_failed && !gains_little(curve) && proof_.size() < most_ &&
+         is_in_time(curve, std::max(next_size(), kLeastBatch));
+}
+
+void BatchLimit::take_made_up(const ModelRow& row, const RowOutput& output) {
+  if (has_joined_) return;
+  ++made_up_;
+  proof_.take_single(row, output);
+}
+
+// With a frame for each place, one trial proves a size.
+std::vector<ModelRow> BatchLimit::next_rehearsal() {
+  if (made_up_ < std::min(next_size(), kMostExamples)) return {};
+  std::vector trial = proof_.next_trial(on_trial_ = next_size());
+  if (!trial.empty() || made_up_ < kMostExamples) return trial;
+  // These frames show no order, but each size can still be compiled and timed.
+  proof_.waive_order();
+  return proof_.next_trial(on_trial_);
+}
+
+void BatchLimit::join() {
+  if (!std::exchange(has_joined_, true) && made_up_ > 0) proof_.forget_frames();
 }
 
 bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs) {
   if (most_ == 1) return true;
-  if (!known.last) {
+  if (rows.size() == 1) {
     proof_.take_single(rows.front(), outputs.front());
     if (proof_.lacks_examples()) {
-      tell("", 1, "the model's answers are too alike or too random to show the order of rows");
+      tell("", 1,
+           "the model's answers are too alike or too random to show the order of rows. If it "
+           "samples, see model.seed.name");
     }
     return true;
   }
-  if (answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
+  if (known.last && answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
   const Result<bool> admitted = proof_.admit(rows, known, outputs);
   if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
-  outputs.pop_back();
+  if (known.last) outputs.pop_back();
   if (known.first) outputs.erase(outputs.begin());
   return admitted.value_or(false);
 }
@@ -61,14 +105,10 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   if (now < next_trial_) return {};
   const int proved = proof_.size();
   doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
-  const bool gains_little =
-      proved >= kRowsToShowNoGain &&
-      curve.median(kRowsToShowNoGain) > kLittleGain * (kRowsToShowNoGain - 1) * curve.median(1);
-  const bool is_wanted = (proved < kRowsToShowTheGain && !gains_little) ||
+  const bool is_wanted = (proved < kRowsToShowTheGain && !gains_little(curve)) ||
                          4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
-  const auto is_in_time = [&](int size) { return curve.median(size) < kLongestBudget * 9 / 10; };
   // Batches that are too slow to drive are seldom worth a trial.
-  if (proved > 1 && !is_in_time(kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
+  if (proved > 1 && !is_in_time(curve, kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
     if (now >= proof_expires_) proof_.suspend();
     return {};
   }
@@ -76,8 +116,9 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
     on_trial_ = proved;
   } else if (!doubted_.empty()) {
     on_trial_ = *doubted_.begin();
-  } else if (is_wanted && now >= next_growth_ && proved < most_ && is_in_time(proved)) {
-    on_trial_ = std::max(proved + 1, kLeastBatch);
+  } else if (is_wanted && back_off_.allows(now, next_size()) && proved < most_ &&
+             is_in_time(curve, proved)) {
+    on_trial_ = next_size();
   } else {
     return {};
   }
@@ -113,31 +154,25 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
         "that frame gets different answers alone too, so no mix-up of rows was shown: the model is "
         "random, or has changed");
   }
+  if (proof_.is_refuted()) {
+    warn_(
+        "one batch has twice had its rows mixed up. Calls stay single until the model is "
+        "restarted, or names another load or version");
+  }
   if (proved == false) return true;
   doubted_.erase(on_trial_);
   if (size > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
   if (!proved) {
-    back_off(now, outputs);
+    back_off_.on_failure(now, size, !is_answered && outputs.front().error().lost);
     tell("in a test of the model's batches, ", size, proved.error().message);
     return true;
   }
   if (size == proof_.size()) {
     proof_expires_ = now + from_seconds(kProofLastsS * random_.uniform(0.5, 1));
   }
-  if (size >= failed_at_) failed_at_ = 0;
+  back_off_.on_pass(size);
   if (size >= told_.first) told_ = {};
   return true;
-}
-
-void BatchLimit::back_off(Instant now, const ModelOutputs& outputs) {
-  const int earlier = std::exchange(failed_at_, static_cast<int>(outputs.size()));
-  // A size that takes the model down costs every robot far more than the trial's time.
-  const bool crashes_again =
-      earlier == failed_at_ && !outputs.front() && outputs.front().error().lost;
-  back_off_ = earlier == 0    ? kFirstBackOff
-              : crashes_again ? std::min(8 * back_off_, kLongestAfterCrash)
-                              : std::min(2 * back_off_, kLongestBackOff);
-  next_growth_ = now + back_off_;
 }
 
 void BatchLimit::tell(std::string_view where, int size, const std::string& why) {

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "server/learn/curve.h"
+#include "server/proof/back_off.h"
 #include "server/proof/batch_proof.h"
 
 namespace leash::server {
@@ -15,8 +16,15 @@ namespace leash::server {
 class BatchLimit {
  public:
   // `most` counts the known row.
-  BatchLimit(int most, std::uint64_t seed, Warn warn)
-      : most_(most), random_(seed), warn_(std::move(warn)), proof_(random_()) {}
+  BatchLimit(int most, bool is_named, std::uint64_t seed, Warn warn)
+      : most_(most),
+        is_named_(is_named),
+        random_(seed),
+        warn_(std::move(warn)),
+        proof_(random_(), is_named) {}
+
+  // Takes over what is true of any load at this address.
+  void succeed(const BatchLimit& earlier);
 
   [[nodiscard]] BatchProof& proof() { return proof_; }
   [[nodiscard]] const BatchProof& proof() const { return proof_; }
@@ -28,6 +36,14 @@ class BatchLimit {
   void doubt(int rows);
   // The model was lost, and may be another now.
   void on_return();
+
+  // Until its server joins the pool, a load is tried on made-up frames, without a pause. This is
+  // true while a size is left that is worth it, and none has failed.
+  [[nodiscard]] bool rehearses(const Curve& curve) const;
+  void take_made_up(const ModelRow& row, const RowOutput& output);
+  // As next_trial(). None: it needs another made-up frame.
+  std::vector<ModelRow> next_rehearsal();
+  void join();
 
   // Takes the outcome of a real call, and the outputs of its `known` rows from it.
   // False if its answers must not drive.
@@ -43,10 +59,14 @@ class BatchLimit {
   void drop_trial(Instant now, Duration took);
 
  private:
-  void back_off(Instant now, const ModelOutputs& outputs);
+  [[nodiscard]] int next_size() const;
+  [[nodiscard]] bool gains_little(const Curve& curve) const;
   void tell(std::string_view where, int size, const std::string& why);
 
   int most_;
+  bool is_named_;
+  bool has_joined_ = false;
+  int made_up_ = 0;
   Random random_;
   Warn warn_;
   BatchProof proof_;
@@ -54,14 +74,12 @@ class BatchLimit {
   int compiled_ = 1;
   std::set<int> doubted_;
   int on_trial_ = 0;          // The size that the trial under way is to prove.
-  int failed_at_ = 0;         // The size whose trial last failed, until it passes.
   bool repeating_ = false;    // A trial that was slow.
   std::pair<int, int> told_;  // The size that failed, and the one that was left.
   Instant next_trial_ = Instant::min();
-  Instant next_growth_ = Instant::min();
   Instant next_unwanted_ = Instant::min();
   Instant proof_expires_ = kNever;
-  Duration back_off_{};
+  BackOff back_off_;
 };
 
 }  // namespace leash::server

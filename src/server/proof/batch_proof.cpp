@@ -1,8 +1,6 @@
 #include "server/proof/batch_proof.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <ranges>
 #include <tuple>
 
@@ -14,12 +12,11 @@ namespace {
 constexpr int kManySingles = 256;
 constexpr int kMostRepeats = 24;
 constexpr int kBatchesPerSample = 64;
-constexpr std::size_t kMostExpected = 4096;
-constexpr int kMostIdleTrials = 8;
 constexpr int kMostSilences = 8;
 // One freak answer that matches a freak example could pass once by luck.
 constexpr int kLeastPasses = 2;
-constexpr int kMostPasses = 128;
+// A verdict that stands must not rest on a frame that has two good answers.
+constexpr int kChecksOfAVerdict = 8;
 
 std::vector<Answer> answers_in(const ModelOutputs& outputs) {
   std::vector<Answer> answers(outputs.size());
@@ -35,17 +32,8 @@ std::vector<ExamplePtr> copy_of(std::span<const ModelRow> rows, const Known& kno
   std::vector<ExamplePtr> copy;
   if (known.first) copy.push_back(known.first);
   for (const ModelRow& row : rows) copy.push_back(example_of(row.observation));
-  copy.push_back(known.last);
+  if (known.last) copy.push_back(known.last);
   return copy;
-}
-
-bool holds(const std::vector<ExamplePtr>& rows, const ExamplePtr& example) {
-  return std::ranges::find(rows, example) != rows.end();
-}
-
-int traits_apart(const wire::Observation& one, const wire::Observation& other) {
-  return (one.instruction() == other.instruction() ? 0 : 1) +
-         (one.goal_digest() == other.goal_digest() ? 0 : 1);
 }
 
 tl::unexpected<Error> row_got(std::size_t row, std::size_t rows, std::string_view what) {
@@ -66,13 +54,32 @@ bool BatchProof::lacks_examples() const {
   return size_ == 1 && singles_ == kManySingles && !examples_.are_varied(likeness_);
 }
 
+void BatchProof::on_return() {
+  suspend();
+  sentinel_.watch_again();
+  if (flaw_) flaw_->stands = false;
+}
+
+void BatchProof::forget_frames() {
+  if (!needs_order_ || is_open()) fall_to(1);
+  needs_order_ = true;
+  suspend();
+  examples_ = {};
+  likeness_ = {};
+  shown_ = {};
+  singles_ = 0;
+  // With a frame for each place, one round is enough, and leaves a wide choice of known rows.
+  least_singles_ = std::min(size_, kMostExamples);
+  latest_ = repeat_ = nullptr;
+  round_.reset();
+}
+
 void BatchProof::take_single(const ModelRow& row, const RowOutput& output) {
   Answer answer = answer_in(output);
   if (answer.plan.empty()) return;
-  if (size_ == kLeastBatch) two_known_for_ = std::max(0, two_known_for_ - 1);
+  if (size_ == kLeastBatch) sentinel_.on_crowded_out();
   singles_ = std::min(singles_ + 1, kManySingles);
-  if (expected_.size() >= kMostExpected) expected_.clear();
-  expected_[std::string(row.robot)] = answer;
+  sentinel_.expect(row.robot, answer);
   add_example(example_of(row.observation, std::move(answer)));
 }
 
@@ -85,66 +92,13 @@ void BatchProof::add_example(const ExamplePtr& example) {
   }
 }
 
-// An example that differs from these answers, and from the last in its place, is of another task
-// than `first`, and is far from those answers, in that order. Only one that differs from the last
-// shows a row that was left unwritten, and only one of another task shows a model that gives all
-// rows the first's.
-ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
-                              const wire::Observation& first, std::size_t place) {
-  const auto merit = [&](const ExamplePtr& example) {
-    const wire::Observation& mine = example->observation;
-    double gap = 4;
-    bool is_distinct = true;
-    for (const Answer* answer : answers) {
-      gap = std::min(gap, likeness_.gap(*answer, example->answer));
-      is_distinct = is_distinct && likeness_.are_distinct(*answer, example->answer);
-    }
-    const auto differs = [&](const ExamplePtr& last) {
-      return !last || likeness_.are_distinct(last->answer, example->answer);
-    };
-    // Chance has a part, in case the model keeps older answers.
-    return std::tuple(is_distinct, differs(last_in_[place]) && differs(last_ending_in_[place]),
-                      traits_apart(mine, first), (gap + 1e-9) * random_.uniform(0.5, 1));
-  };
-  std::vector<std::tuple<bool, bool, int, double>> merits(known_.size());
-  std::ranges::transform(known_, merits.begin(), merit);
-  last_in_[place] = known_[std::ranges::max_element(merits) - merits.begin()];
-  return last_ending_in_[place] = last_in_[place];
-}
-
-std::size_t BatchProof::first_of(std::span<const ModelRow> rows) const {
-  const auto choice = [&](const ModelRow& row) {
-    int apart = 0;
-    for (const ExamplePtr& example : known_)
-      apart += traits_apart(example->observation, row.observation);
-    return apart;
-  };
-  return std::ranges::max_element(rows, {}, choice) - rows.begin();
-}
-
-// A row that has moved shows only if its answer is the only one of its kind, or by trading places
-// with another known row.
-Known BatchProof::known_for(std::span<const ModelRow> rows) {
-  if (known_rows() == 2) {
-    const ExamplePtr first = known_[random_() % known_.size()];
-    return {first, unlike(std::array{&first->answer}, first->observation, rows.size() + 1)};
-  }
-  std::vector<const Answer*> answers;
-  for (const ModelRow& row : rows) {
-    const auto last = expected_.find(std::string(row.robot));
-    if (last != expected_.end()) answers.push_back(&last->second);
-  }
-  return {.last = unlike(answers, rows.front().observation, rows.size())};
-}
-
 Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& known,
                                const ModelOutputs& outputs) {
   if (is_suspended() || std::ssize(outputs) > size_) return false;
   const std::vector all = answers_in(outputs);
   const std::span got = std::span(all).subspan(known.first ? 1 : 0, rows.size());
-  const Answer& own = known.last->answer;
   Neighbours others;
-  if (known.first) others.own = {&known.first->answer, &own};
+  if (known.first) others.own = {&known.first->answer, &known.last->answer};
   for (const Answer& other : got) {
     if (!other.plan.empty()) others.got.push_back(&other);
   }
@@ -158,7 +112,7 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
   }
   doubt_credit_ = std::min(doubt_credit_ + 1, kMostDoubts * kBatchesPerDoubt);
   if (has_suspects() || doubt_credit_ >= kBatchesPerDoubt) {
-    if (const std::vector moved = traded(rows, got); !moved.empty()) {
+    if (const std::vector moved = sentinel_.traded(rows, got); !moved.empty()) {
       if (has_suspects()) return false;
       doubt_credit_ -= kBatchesPerDoubt;
       sample(rows, known, moved.front(), got[moved.front()]);
@@ -166,16 +120,11 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       return false;
     }
   }
-  if (expected_.size() >= kMostExpected) expected_.clear();
-  bool are_alike = true;
-  bool stands_out = true;
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (got[row].plan.empty()) continue;
-    expected_[std::string(rows[row].robot)] = got[row];
-    are_alike = are_alike && !likeness_.are_distinct(got[row], all.back());
-    stands_out = stands_out && likeness_.tells_apart(all.back(), own, got[row]);
+    sentinel_.expect(rows[row].robot, got[row]);
     // No trial has shown that this value keeps to its row.
-    for (const std::string& name : likeness_.differing(got[row], own, Likeness::kWrongGap)) {
+    for (const std::string& name : likeness_.differing(got[row], usual_, Likeness::kWrongGap)) {
       if (shown_.covers({Trait::kNamed, name})) continue;
       sample(rows, known, row, got[row]);
       suspend();
@@ -186,40 +135,7 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty() && !has_suspects()) {
     sample(rows, known, row, got[row]);
   }
-  // One such likeness may be chance, but the next is likely to come soon.
-  two_known_for_ = std::max(0, two_known_for_ - 1);
-  calls_since_alike_ = std::min(calls_since_alike_ + 1, kTwoKnownCalls);
-  if (!stands_out && std::exchange(calls_since_alike_, 0) < kTwoKnownCalls) {
-    two_known_for_ = kTwoKnownCalls;
-  }
-  if (known.first) return likeness_.tells_apart(all.back(), own, known.first->answer);
-  return are_alike || stands_out;
-}
-
-// No known row sees two others trade places. But a robot's plan is seldom far more like a
-// neighbour's last than its own, and still more seldom is that neighbour's too.
-std::vector<std::size_t> BatchProof::traded(std::span<const ModelRow> rows,
-                                            std::span<const Answer> got) const {
-  constexpr double kMargin = 3;
-  std::map<std::size_t, const Answer*> lasts;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    const auto last = expected_.find(std::string(rows[row].robot));
-    if (last != expected_.end() && !got[row].plan.empty()) lasts[row] = &last->second;
-  }
-  std::map<std::size_t, std::set<std::size_t>> sources;
-  for (const auto& [row, own] : lasts) {
-    const double change = likeness_.gap(got[row], *own);
-    if (change <= Likeness::kWrongGap) continue;
-    for (const auto& [other, theirs] : lasts) {
-      if (kMargin * likeness_.gap(got[row], *theirs) < change) sources[row].insert(other);
-    }
-  }
-  std::vector<std::size_t> moved;
-  for (const auto& [row, others] : sources) {
-    const auto has_moved = [&](std::size_t other) { return sources.contains(other); };
-    if (std::ranges::any_of(others, has_moved)) moved.push_back(row);
-  }
-  return moved.size() > 1 ? moved : std::vector<std::size_t>();
+  return sentinel_.passes(known, all);
 }
 
 void BatchProof::sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
@@ -251,16 +167,14 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
   std::tie(purpose_, trial_) = choose_trial(size);
   std::vector<ModelRow> rows;
   rows.reserve(trial_.size());
-  for (const ExamplePtr& example : trial_) {
-    last_in_[rows.size()] = example;
-    rows.push_back({.observation = example->observation});
-  }
-  if (!rows.empty()) last_ending_in_[rows.size() - 1] = trial_.back();
+  for (const ExamplePtr& example : trial_) rows.push_back({.observation = example->observation});
+  sentinel_.on_trial(trial_);
   return rows;
 }
 
-std::pair<BatchProof::Purpose, BatchProof::Rows> BatchProof::choose_trial(int size) {
+std::pair<BatchProof::Purpose, ExampleRows> BatchProof::choose_trial(int size) {
   if (flaw_ && flaw_->checks > 0) return {Purpose::kWronged, {flaw_->batch.rows[flaw_->batch.row]}};
+  if (flaw_ && flaw_->stands) return {};
   if (flaw_ && (flaw_->is_mixed || !flaw_->is_confirmed)) {
     return {Purpose::kReplay, flaw_->batch.rows};
   }
@@ -268,67 +182,22 @@ std::pair<BatchProof::Purpose, BatchProof::Rows> BatchProof::choose_trial(int si
   if (repeat_ || (latest_ && wants_repeat())) {
     return {Purpose::kRepeat, {repeat_ ? repeat_ : latest_}};
   }
-  if (wants_repeat() || examples_.all().empty()) return {};
+  if (wants_repeat() || examples_.all().empty() || singles_ < least_singles_) return {};
   if (needs_order_ && !examples_.are_varied(likeness_)) return {};
   return {Purpose::kRound, next_of_round(size)};
 }
 
-BatchProof::Rows BatchProof::next_of_round(int size) {
-  const auto places = static_cast<std::size_t>(size);
-  if (!round_ || round_->size != size) {
-    round_ = Round{.size = size, .untested = examples_.witnesses(likeness_)};
-    for (std::size_t second = 1; needs_order_ && second < places; ++second) {
-      for (std::size_t first = 0; first < second; ++first) round_->untold.emplace(first, second);
-    }
+ExampleRows BatchProof::next_of_round(int size) {
+  if (!round_ || round_->size() != size) {
+    round_.emplace(size, examples_.witnesses(likeness_), needs_order_);
   }
-  if (round_->trials == 0) {
-    round_->untold_by_name.clear();
-    for (const Witness& witness : round_->untested) {
-      if (witness.trait.kind != Trait::kNamed) continue;
-      round_->untold_by_name.emplace_back(witness, round_->untold);
-    }
-  }
-  // A value that is mostly alike, as `done` is, shows two places apart only if it is put to them.
-  for (const auto& [witness, untold] : round_->untold_by_name) {
-    if (untold.empty() || !round_->untold.empty() || round_->trials == 0) continue;
-    const std::size_t bit = std::bit_floor(untold.begin()->first ^ untold.begin()->second);
-    Rows rows;
-    for (std::size_t place = 0; place < places; ++place) {
-      rows.push_back((place & bit) != 0 ? witness.first : witness.second);
-    }
-    return rows;
+  if (!flaw_ || round_->trials() > 0 || size > std::ssize(flaw_->batch.rows)) {
+    return round_->next_trial(examples_.all(), random_);
   }
   // Each round starts with as much of the batch that failed as it has room for.
-  if (flaw_ && round_->trials == 0 && places <= flaw_->batch.rows.size()) {
-    Rows rows(flaw_->batch.rows.begin(), flaw_->batch.rows.begin() + size);
-    if (flaw_->batch.row >= places) rows.back() = flaw_->batch.rows[flaw_->batch.row];
-    return rows;
-  }
-  Rows rows;
-  const auto take = [&](const ExamplePtr& example) {
-    if (rows.size() < places && !holds(rows, example)) rows.push_back(example);
-  };
-  for (const Witness& witness : round_->untested) {
-    take(witness.first);
-    take(witness.second);
-  }
-  Rows others = examples_.all();
-  std::ranges::shuffle(others, random_);
-  std::ranges::for_each(others, take);
-  while (rows.size() < places) rows.push_back(others[rows.size() % others.size()]);
-  std::ranges::shuffle(rows, random_);
-  // With fewer examples than places, those that are yet to be told apart should get different ones.
-  for (std::size_t place = 1; place < places; ++place) {
-    std::map<ExamplePtr, int> clashes;
-    for (std::size_t earlier = 0; earlier < place; ++earlier) {
-      if (round_->untold.contains({earlier, place})) ++clashes[rows[earlier]];
-    }
-    const auto fewest = [&](const ExamplePtr& example) { return clashes[example]; };
-    std::swap(rows[place], *std::ranges::min_element(std::span(rows).subspan(place), {}, fewest));
-    if (rows.size() > others.size() && fewest(rows[place]) > 0) {
-      rows[place] = std::ranges::min(others, {}, fewest);
-    }
-  }
+  const auto& [failed, row] = flaw_->batch;
+  ExampleRows rows(failed.begin(), failed.begin() + size);
+  if (row >= rows.size()) rows.back() = failed[row];
   return rows;
 }
 
@@ -346,10 +215,7 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
   }
   TRY(judge_rows(purpose, outputs, got));
   if (purpose == Purpose::kRound) return advance_round(got);
-  if (++flaw_->passes < (flaw_->is_mixed ? passes_to_clear_ : kLeastPasses)) return false;
-  // A flaw that comes and goes has ever more to show.
-  if (flaw_->is_mixed) passes_to_clear_ = std::min(8 * passes_to_clear_, kMostPasses);
-  flaw_.reset();
+  if (++flaw_->passes == kLeastPasses) flaw_.reset();
   return false;
 }
 
@@ -358,7 +224,7 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
   const bool is_answered = !answer.plan.empty();
   const std::optional wrong = is_answered ? likeness_.judge(answer, before->answer) : std::nullopt;
   if (purpose == Purpose::kWronged && is_answered && !wrong) {
-    --flaw_->checks;
+    if (--flaw_->checks == 0 && flaw_->is_mixed) sentinel_.disbelieve();
     return;
   }
   const ExamplePtr renewed = is_answered ? example_of(before->observation, answer) : nullptr;
@@ -379,7 +245,7 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
     return;
   }
   if (purpose == Purpose::kSample) {
-    for (const std::string& robot : std::exchange(suspects_, {})) expected_.erase(robot);
+    for (const std::string& robot : std::exchange(suspects_, {})) sentinel_.forget(robot);
   }
   if (purpose == Purpose::kRepeat) {
     repeat_.reset();
@@ -431,7 +297,8 @@ Result<> BatchProof::judge_rows(Purpose purpose, const ModelOutputs& outputs,
     const bool was_mixed = is_again && flaw_->is_mixed;
     catch_out({trial_, row}, *wrong);
     flaw_->is_confirmed = is_again;
-    if (is_again) flaw_->checks = 1;
+    flaw_->stands = was_mixed && flaw_->is_mixed;
+    if (is_again) flaw_->checks = flaw_->stands ? kChecksOfAVerdict : 1;
     flaw_->is_widespread =
         2 * std::ranges::count_if(std::views::iota(row, got.size()),
                                   [&](auto at) { return judge_row(at).has_value(); }) >
@@ -444,58 +311,25 @@ Result<> BatchProof::judge_rows(Purpose purpose, const ModelOutputs& outputs,
 }
 
 Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
-  Round& round = *round_;
-  const auto tells = [&](std::size_t row, std::size_t other) {
-    const Answer& own = trial_[row]->answer;
-    return !own.plan.empty() && likeness_.tells_apart(got[row], own, trial_[other]->answer);
-  };
-  std::size_t shown =
-      std::erase_if(
-          round.untold,
-          [&](auto at) { return tells(at.first, at.second) && tells(at.second, at.first); }) +
-      std::erase_if(round.untested, [&](const Witness& witness) {
-        const bool is_tested = holds(trial_, witness.first) && holds(trial_, witness.second);
-        if (is_tested) round.tested.push_back(witness.trait);
-        return is_tested;
-      });
-  bool are_named_told = true;
-  for (auto& named : round.untold_by_name) {
-    shown += std::erase_if(named.second, [&](auto at) {
-      const Answer& one = trial_[at.first]->answer;
-      const Answer& other = trial_[at.second]->answer;
-      return !one.plan.empty() && !other.plan.empty() &&
-             likeness_.gap(named.first.trait.name, one, other) > Likeness::kWrongGap;
-    });
-    are_named_told = are_named_told && named.second.empty();
-  }
-  for (const ExamplePtr& example : trial_) {
-    if (!example->answer.plan.empty() && !holds(round.passed, example)) {
-      round.passed.push_back(example);
-    }
-  }
-  ++round.trials;
-  round.idle_trials = shown > 0 ? 0 : round.idle_trials + 1;
-  is_stalled_ = round.idle_trials == kMostIdleTrials;
+  Qualification& round = *round_;
+  round.take(trial_, got, likeness_);
+  is_stalled_ = round.is_stalled();
   if (is_stalled_) {
-    if (round.size <= size_) fall_to(1);
+    if (round.size() <= size_) fall_to(1);
     round_.reset();
     return fail("the answers are too alike or too random to show the order of {} rows", got.size());
   }
   const bool retries = flaw_ && got.size() <= flaw_->batch.rows.size();
   const int least_trials = size_ == 1 || retries ? kLeastPasses : 1;
-  if (!round.untold.empty() || !are_named_told || !round.untested.empty() ||
-      round.trials < least_trials)
-    return false;
+  if (!round.is_complete() || round.trials() < least_trials) return false;
 
   if (flaw_ && got.size() >= flaw_->batch.rows.size()) flaw_.reset();
-  if (round.size == size_ && !is_stale_) {
-    passes_to_clear_ = std::max(kLeastPasses, passes_to_clear_ / 2);
-    examples_.allow_renewal();
-  }
-  if (round.size >= size_) {
-    size_ = round.size;
-    known_ = std::move(round.passed);
-    for (const Trait& trait : round.tested) shown_.add(trait);
+  if (round.size() == size_ && !is_stale_) examples_.allow_renewal();
+  if (round.size() >= size_) {
+    size_ = round.size();
+    usual_ = round.passed().back()->answer;
+    sentinel_.renew(round.passed());
+    for (const Trait& trait : round.tested()) shown_.add(trait);
     is_stale_ = std::ranges::any_of(examples_.witnesses(likeness_), [&](const Witness& witness) {
       return !shown_.covers(witness.trait);
     });

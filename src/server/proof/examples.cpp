@@ -7,7 +7,6 @@
 namespace leash::server {
 namespace {
 
-constexpr std::size_t kMostExamples = 16;
 constexpr std::ptrdiff_t kMostTasks = 4;
 
 std::array<Trait, 2> task_of(const wire::Observation& observation) {
@@ -50,7 +49,7 @@ void Examples::add(const ExamplePtr& example, const Likeness& likeness) {
     });
   };
   auto needless = first_that([&](auto& a, auto& b) { return !likeness.are_distinct(a, b); });
-  if (needless == spare.end() && all_.size() > kMostExamples) {
+  if (needless == spare.end() && std::ssize(all_) > kMostExamples) {
     needless = first_that([&](auto& a, auto& b) { return likeness.gap(a, b) <= 1; });
     if (needless == spare.end()) needless = spare.begin();
   }

@@ -11,11 +11,14 @@
 
 namespace leash::server {
 
+inline constexpr int kMostExamples = 16;
+
 struct Example {
   wire::Observation observation;
   Answer answer;  // Empty: it is not known.
 };
 using ExamplePtr = std::shared_ptr<const Example>;
+using ExampleRows = std::vector<ExamplePtr>;
 
 // Something that the rows of a batch may differ in, and that a model may mix up by itself.
 struct Trait {

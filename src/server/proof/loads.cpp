@@ -15,7 +15,9 @@ void Loads::follow(const Load& load) {
     entries_.splice(entries_.begin(), entries_, known);
   } else {
     if (entries_.size() == kMostLoads) entries_.pop_back();
-    entries_.push_front({.load = load, .limit = {most_, random_(), warn_}, .follower = load});
+    BatchLimit& limit = entries_.emplace_front(load, most_, random_(), warn_).limit;
+    if (entries_.size() > 1) limit.succeed(std::next(entries_.begin())->limit);
+    if (has_joined_) limit.join();
   }
   entries_.front().last_reply = replies_;
 }
@@ -33,7 +35,13 @@ void Loads::on_reply(const Load& before, const wire::ModelVersion& source) {
   if (leader != entries_.end()) leader->follower = last_;
 }
 
+void Loads::join() {
+  has_joined_ = true;
+  for (Entry& entry : entries_) entry.limit.join();
+}
+
 void Loads::on_model_lost() {
+  has_joined_ = false;
   for (Entry& entry : entries_) entry.limit.on_return();
 }
 
@@ -66,7 +74,15 @@ int Loads::proved_rows() const {
     const BatchProof& proof = entry.limit.proof();
     if (is_reachable(entry)) size = std::min(size, proof.is_suspended() ? 1 : proof.size());
   }
-  return std::max(1, size - likely_limit().proof().known_rows());
+  return std::max(1,
+                  size - std::max(wants_known_row() ? 1 : 0, likely_limit().proof().known_rows()));
+}
+
+bool Loads::wants_known_row() const {
+  return likely_limit().proof().sentinel().is_due() ||
+         std::ranges::any_of(entries_, [&](const Entry& entry) {
+           return is_reachable(entry) && entry.limit.proof().known_rows() > 0;
+         });
 }
 
 bool Loads::covers(const ModelRow& row) const {

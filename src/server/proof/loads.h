@@ -27,7 +27,10 @@ class Loads {
 
   // Takes the source of a reply, to a call that began when last() was `before`.
   void on_reply(const Load& before, const wire::ModelVersion& source);
+  // The server joins the pool, until the model is lost.
+  void join();
   void on_model_lost();
+  [[nodiscard]] bool has_joined() const { return has_joined_; }
 
   // It gave the last reply.
   [[nodiscard]] const Load& last() const { return last_; }
@@ -42,6 +45,7 @@ class Loads {
   // As BatchLimit's and BatchProof's, of all the loads that a call may reach.
   [[nodiscard]] int offered_rows() const;
   [[nodiscard]] int proved_rows() const;
+  [[nodiscard]] bool wants_known_row() const;
   [[nodiscard]] bool covers(const ModelRow& row) const;
   void on_real_call(int rows);
   void doubt(int rows);
@@ -52,6 +56,9 @@ class Loads {
   static constexpr std::uint64_t kRecentReplies = 4 * kMostLoads;
 
   struct Entry {
+    Entry(const Load& its, int most, std::uint64_t seed, const Warn& warn)
+        : load(its), limit(most, !its.id.empty(), seed, warn), follower(its) {}
+
     Load load;
     BatchLimit limit;
     std::uint64_t last_reply = 0;
@@ -69,6 +76,7 @@ class Loads {
   Warn warn_;
   std::list<Entry> entries_;  // The latest first.
   Load last_;
+  bool has_joined_ = false;
   std::uint64_t replies_ = 0;
 };
 

@@ -332,3 +332,45 @@ tls.load_cert_chain("tls.pem", "tls.key")
 leash.serve(lambda _: steady(0.5), version="a", port=PORT, tls=tls)""")
     site.server(model.url, 'ca_file = "tls.pem"')
     site.robot().drives()
+
+
+@pytest.mark.parametrize("seeded", [False, True])
+def test_a_sampling_policy_is_proved_only_with_a_seed_for_each_row(site, seeded):
+    model = serve(site, """
+def infer(inputs):
+    seeds = inputs.get("seed", np.random.randint(2 ** 31, size=(len(inputs["prompt"]), 1)))
+    return 0.4 + 0.1 * leash.noise(seeds, (20, 2))
+leash.serve(infer, version="flow", port=PORT, batched=True)""")
+    keys = SMALL + "max_batch = 5\n" + 'seed.name = "seed"' * seeded
+    done = site.leash("server", site.server_config("gpu", model.url, keys), "--check")
+    assert ("each row got its own answer" in done.stdout) == seeded, done.stdout + done.stderr
+    assert seeded or "model.seed.name" in done.stdout + done.stderr
+
+
+def test_batches_lose_their_known_row_and_a_reload_that_reverses_them_drives_nobody_wrong(site):
+    """Odd robots turn left, and even ones right. A replayed frame has the seed that it had."""
+    model = serve(site, """
+seen, unwatched, order = set(), [], [1]
+def infer(inputs):
+    time.sleep(0.06)
+    seeds = inputs["seed"][:, 0].tolist()
+    if len(seeds) > 1 and seen.isdisjoint(seeds):
+        unwatched.append(seeds)
+    seen.update(seeds)
+    speeds = 0.4 + 0.1 * np.tanh(leash.noise(inputs["seed"], ()))
+    return [steady(speed, 0.5 if state[5] % 2 else -0.5)
+            for speed, state in zip(speeds, inputs["observation/state"])][::order[0]]
+model = leash.ServedModel(infer, version="flow", batched=True)
+def reload():
+    while len(unwatched) < 20:
+        time.sleep(0.05)
+    with model.loading("flow"):
+        order[0] = -1
+threading.Thread(target=reload, daemon=True).start()
+model.serve(port=PORT)""")
+    server = site.server(model.url, SMALL + 'max_batch = 6\nseed.name = "seed"\n' + NUMBERED)
+    robots = [site.robot() for _ in range(8)]
+    assert wait_for(lambda: "another row's" in site.said(server.name), 90), site.said(server.name)
+    robots[0].drives(0.2, 60)
+    assert not [tick for robot in robots for tick in robot.ticks()
+                if tick[2] * (1 if robot.number % 2 else -1) < 0]
