@@ -283,6 +283,14 @@ TEST(TopSpeed, SlowsAStepOnBothAxesByWhicheverIsFurtherOver) {
   EXPECT_EQ(first_of({500'000, 600'000}), (Velocity{500'000, 600'000}));
 }
 
+TEST(TopSpeed, AStepThatASpeedLimitSlowsTooIsRoundedOnce) {
+  const auto turn_under = [](std::int32_t limit) {
+    return limited(Steps({105'303, 1'134'000}), {limit}, {}, {kNoSpeedLimit, 1'079'150}).at(10);
+  };
+  EXPECT_EQ(turn_under(100'000), (Velocity{100'000, 1'076'892}));
+  EXPECT_EQ(turn_under(100'209), (Velocity{100'209, 1'079'143}));
+}
+
 TEST(TopSpeed, ACornerComesAtTheSamePlaceOnThePathUnderASpeedLimitToo) {
   Steps steps({1'000'000, 0});
   steps.angular[3] = 1'000'000;  // From 0.3 m.
