@@ -326,14 +326,14 @@ TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   start(3, 20, 500ms);
   robots_[1].frame_period = 0s;
   std::function<void()> film = [&] {
-    robots_[1].show_frame(135ms);
+    robots_[1].show_frame(145ms);
     board_.after(66'667us, film);
   };
   film();
   const Json status = status_after(26s);
   EXPECT_NEAR(status["metres_per_s"].get<double>(), 2.2, 0.2) << "it really crawls";
   EXPECT_EQ(status["verdict"]["cause"], "robots_creeping") << status;
-  EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 13. ms"));
+  EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 14. ms"));
 }
 
 TEST_F(Cluster, AfterAnOutageGreenWaitsForDrivingAndThenStays) {
