@@ -1,8 +1,9 @@
 # `leash` has every command. Deployed nodes get the smaller programs in the folders below.
-set(node_commands keys.cpp log.cpp nodes.cpp watch.cpp)
+set(node_commands keys.cpp log.cpp nodes.cpp order.cpp watch.cpp)
 add_library(leash_node_commands STATIC ${node_commands})
 target_link_libraries(leash_node_commands PUBLIC
   leash_archive
+  leash_control_room
   leash_log_inspect
   leash_ops
   leash_relay_host

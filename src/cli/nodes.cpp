@@ -23,7 +23,8 @@ Result<ops::Port> open_http(const std::string& address) {
 Result<Exit> run_relay(const host::RelayConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
-  host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn);
+  host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
+                        config.orders_file);
   const ops::Port http = TRY(open_http(config.http));
   const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
   const host::Signals signals(
@@ -46,6 +47,7 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
       io::count_nodes(config.keyring), io::digest(config.keyring));
   if (!config.keyring.site.name.empty()) fmt::print("  its site is {}\n", config.keyring.site.name);
+  fmt::print("  keeps operators' orders in {}\n", config.orders_file.string());
   return Exit::kWell;
 }
 
@@ -53,7 +55,10 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   const auto model = models::connect(config.model, config.options.slots, loop);
-  host::ServerHost server(loop, *socket, config.membership.key, config.options, *model);
+  host::OrderFile orders(io::notes_on(config.membership.key_file, ".orders"));
+  server::Options options = config.options;
+  options.orders = orders.open_copy(host::warn);
+  host::ServerHost server(loop, *socket, config.membership.key, options, *model);
   server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
   server.keep_withdrawals_beside(config.membership.key_file, host::warn);
   std::jthread endpoints;

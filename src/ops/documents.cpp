@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "guard/refusal.h"
+#include "ops/orders.h"
 
 namespace leash::ops {
 namespace {
@@ -233,6 +234,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   }
   status["robots_in_trouble"] = {{"count", fleet.troubles.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
+  status["orders"] = orders_json(fleet);
   status["robots_paused"] = paused_json(fleet, kMostNamed);
   status["robots_with_notes"] = notes_json(fleet, kMostNamed);
   status["short_pool"] = fleet.short_pool ? pool_json(*fleet.short_pool, fleet.slowdown) : Json();
@@ -313,6 +315,8 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));
   json["pause"] = text_or_null(pause_of(robot).value_or(""));
   json["notes"] = notes_of(robot);
+  json["orders"] = Json::array();
+  for (const std::string& id : robot.obeys()) json["orders"].push_back(as_text(id));
   json["restraints"] = text_or_null(telemetry.restraints());
   json["speed_limit_m_s"] =
       only_if(robot.has_speed_limit_m_s(), rounded(robot.speed_limit_m_s(), 1000));

@@ -5,6 +5,7 @@
 
 #include "base/build.h"
 #include "ops/names.h"
+#include "ops/orders.h"
 #include "ops/poller.h"
 
 namespace leash::ops {
@@ -38,6 +39,9 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   delays.set_link_ms(view.delays.link / 1ms);
   delays.set_sync_ms(view.delays.sync / 1ms);
   delays.set_allowed_ms(view.delays.allowed / 1ms);
+  robot.mutable_obeys()->Add(view.obeys.begin(), view.obeys.end());
+  robot.mutable_disobeys()->Add(view.disobeys.begin(), view.disobeys.end());
+  robot.set_held_by(view.held_by);
   if (view.held) robot.set_held_ms(*view.held / 1ms);
   if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
   return robot;
@@ -75,6 +79,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_max_wait_ms(snapshot.max_wait / 1ms);
   state.set_build(std::string(build()));
   state.set_keyring_digest(snapshot.keyring_digest);
+  add_orders(snapshot.view.orders, state);
   auto latencies = usual_latencies(snapshot.view);
   for (const relay::RobotView& view : snapshot.view.robots) {
     RobotState& robot = *state.add_robots() = state_in(snapshot.at, view);

@@ -6,6 +6,7 @@
 #include "guard/limits.h"
 #include "io/clock.h"
 #include "ops/documents.h"
+#include "ops/orders.h"
 
 namespace leash::ops {
 namespace {
@@ -128,7 +129,8 @@ std::string to_text(const Json& status) {
   std::string text = fmt::format(
       "{}{}\nRobots    {}{}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
       "{}\nStops     {}\nRefused   {}\n\n{}\n{}\n",
-      verdict_text(status["findings"]), pool_text(status["short_pool"]), listed(status["robots"]),
+      verdict_text(status["findings"]) + orders_text(status["orders"]),
+      pool_text(status["short_pool"]), listed(status["robots"]),
       limited == 0 ? "" : fmt::format("; {} under a speed limit", limited.dump()),
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
       with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),

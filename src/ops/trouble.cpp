@@ -108,7 +108,7 @@ wire::Cause cause_of(const RobotState& robot) {
 
 // In a longer hold, nothing shows whether a failure has passed.
 bool is_briefly_held(const RobotState& robot) {
-  return state_of(robot) == kHeld && robot.held_ms() < kPlanlessAfterMs;
+  return state_of(robot) == kHeld && robot.held_by().empty() && robot.held_ms() < kPlanlessAfterMs;
 }
 
 std::optional<Trouble> lack_of_plans(const RobotState& robot,
@@ -251,7 +251,11 @@ std::optional<std::string> hindrance_of(const RobotState& robot) {
 }
 
 std::optional<std::string> pause_of(const RobotState& robot) {
-  if (state_of(robot) == kHeld) return "held in traffic for " + rough_time(robot.held_ms() / 1e3);
+  if (state_of(robot) == kHeld) {
+    const std::string by =
+        robot.held_by().empty() ? "in traffic" : "by order " + as_text(robot.held_by());
+    return fmt::format("held {} for {}", by, rough_time(robot.held_ms() / 1e3));
+  }
   if (!robot.has_sign_off()) return std::nullopt;
   const wire::SignOff& sign_off = robot.sign_off();
   std::string words = fmt::format("signed off {} ago", rough_time(robot.silent_ms() / 1e3));

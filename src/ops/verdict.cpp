@@ -10,6 +10,7 @@
 
 #include "log/record.pb.h"
 #include "ops/lateness.h"
+#include "ops/orders.h"
 
 namespace leash::ops {
 namespace {
@@ -99,6 +100,7 @@ class Judge {
 
   std::vector<Finding> findings() && {
     if (fleet_.relays.empty()) return {{Level::kFault, "no_relay", "No relay answers."}};
+    findings_ = judge_orders(fleet_);
     judge_names();
     all_just_woke() ? add_pause() : judge_servers();
     judge_relays();

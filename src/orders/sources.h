@@ -22,6 +22,7 @@ enum class Source : std::uint8_t {
   kStopNode,
   kNoStopNode,
   kBase,
+  kOperator,
 };
 
 // An owner can always end its own restraint. The rest says who else can.
@@ -45,6 +46,7 @@ inline constexpr SourceRules kSources[] = {
     {"stop_node", "a stop node", "", "", false},
     {"no_stop_node", "a missing stop node", "without", "without", false},
     {"base", "the base's fault", "lift", "fault", false},
+    {"operator", "an operator's order", "", "", false},
 };
 
 constexpr const SourceRules& rules_of(Source source) {

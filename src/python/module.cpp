@@ -3,6 +3,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "python/casters.h"
+#include "python/operator.h"
 #include "python/running_robot.h"
 
 namespace leash::python {
@@ -179,6 +180,7 @@ PYBIND11_MODULE(leash, module) {
   bind_values(module);
   bind_bases(module);
   bind_robot(module);
+  bind_operator(module);
   // Only a model's process has to have the packages that these need.
   module.def("__getattr__", [](const std::string& name) -> py::object {
     if (name != "serve" && name != "ServedModel" && name != "noise") {

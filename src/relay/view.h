@@ -23,6 +23,13 @@ struct Delays {
   Duration allowed{};
 };
 
+struct OrdersView {
+  std::vector<wire::Order> in_force;
+  bool catching_up = false;          // It steers no robot meanwhile.
+  std::vector<std::string> awaited;  // The relays that it has yet to hear, if so.
+  std::string disk_trouble;
+};
+
 struct RobotView {
   std::string name;
   double weight = 1;
@@ -43,6 +50,9 @@ struct RobotView {
   std::optional<Duration> held;  // For how long its own software has held it in traffic.
   Delays delays;
   std::optional<double> speed_limit_m_s;  // Set at run time.
+  std::vector<std::string> obeys;         // The ids of the orders that are for it.
+  std::vector<std::string> disobeys;
+  std::string held_by;  // One of them.
 };
 
 // A robot that exited cleanly at rest.
@@ -120,6 +130,7 @@ struct View {
   Histogram plan_age;                           // From a capture until its plan leaves.
   bool short_of_slots = false;                  // Robots take turns.
   std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
+  OrdersView orders;
 };
 
 // One of the last things that happened to a robot at this relay.

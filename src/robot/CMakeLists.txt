@@ -1,1 +1,1 @@
-leash_library(robot leash_guard leash_wire leash_log)
+leash_library(robot leash_guard leash_wire leash_log leash_orders)

@@ -45,7 +45,8 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   // The robot's software hears of a `done` only once it is synced.
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
   if (kind == log::Record::kInstruction || kind == log::Record::kPin ||
-      kind == log::Record::kSpeedLimit || kind == log::Record::kPriority) {
+      kind == log::Record::kOrders || kind == log::Record::kSpeedLimit ||
+      kind == log::Record::kPriority) {
     prompt(now);
   }
   const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;

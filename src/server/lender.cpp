@@ -22,6 +22,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       slots_(slots),
       model_(model),
       sites_(options.name, options.home, network),
+      orders_(options.orders),
       random_(seed),
       boot_(seed),
       next_lending_(now) {
@@ -67,6 +68,12 @@ void Lender::on_need(Instant now, Borrower& from, const wire::Need& need) {
   from.site->roster->on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()),
                              !need.closed(), wire::throttle_in(need));
   lend(now, &from);
+}
+
+void Lender::on_order_news(Borrower& from, const wire::OrderNews& news) {
+  wire::Envelope answer;
+  *answer.mutable_order_news() = orders_.take(from.site->name, news);
+  from.channel.send(answer);
 }
 
 void Lender::on_model_ready(Instant now, const std::string& version) {
@@ -165,6 +172,7 @@ Instant Lender::next_offer(const Borrower& borrower) const {
 void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_sent_us(wire::to_wire(now));
   offer.set_sequence(++offers_);
+  orders_.fill(to.site->name, *offer.mutable_orders());
   offer.set_directory_digest(to.directory.digest());
   offer.set_last_request(to.requests.back());
   offer.set_model_version(version_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "orders/carrier.h"
 #include "server/borrower.h"
 #include "server/measured_model.h"
 #include "server/server.h"
@@ -25,6 +26,7 @@ class Lender {
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
   void on_link_down(LinkId link);
   void on_need(Instant now, Borrower& from, const wire::Need& need);
+  void on_order_news(Borrower& from, const wire::OrderNews& news);
   void on_model_ready(Instant now, const std::string& version);
   void on_model_lost(Instant now);
   void drain(Instant now);
@@ -69,6 +71,7 @@ class Lender {
   const MeasuredModel& model_;
   Sites sites_;
   std::vector<Borrower> borrowers_;
+  orders::Carrier orders_;
   Random random_;
   std::uint64_t boot_;
   std::uint64_t offers_ = 0;

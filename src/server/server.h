@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "orders/carrier.h"
 #include "server/model.h"
 #include "wire/network.h"
 #include "wire/site.h"
@@ -24,6 +25,7 @@ struct Options {
   Warn warn = [](const std::string&) {};
   std::vector<wire::Site> sites;  // That share it. If there are any, `relays` is not used.
   std::string home;               // The one that it stands at, if any.
+  orders::Store orders;
 };
 
 // A copy of the server's state, for operators. Counts run from the start.

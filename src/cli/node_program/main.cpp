@@ -35,5 +35,5 @@ int main(int argc, char** argv) {
     return static_cast<int>(Exit::kBadInput);
   }
   return run_program("leash", argc, argv,
-                     {add_nodes, add_keys, add_watch, add_log, list_elsewhere});
+                     {add_nodes, add_keys, add_watch, add_order, add_log, list_elsewhere});
 }

@@ -1,10 +1,46 @@
 #include "host/relay/relay_config.h"
 
 #include "host/common_config.h"
+#include "host/order_file.h"
 #include "io/net/address.h"
 #include "io/net/secure_network.h"
+#include "keys/high_water_mark.h"
 
 namespace leash::host {
+namespace {
+
+// Relays may share a folder, and a name may have a slash.
+std::string orders_file_name(std::string_view relay) {
+  std::string name;
+  for (const char c : relay)
+    name += c == '/' || c == '%' ? fmt::format("%{:X}", c) : std::string{c};
+  return name + ".orders";
+}
+
+void read_order_keys(config::Table root, RelayConfig& config) {
+  using enum relay::CatchUp;
+  relay::OrderOptions& orders = config.options.orders;
+  orders.catch_up = root.choice("catch_up", orders.catch_up,
+                                {{"anyone", kAnyone}, {"relays", kRelays}, {"alone", kAlone}});
+  if (orders.catch_up == kRelays && config.options.relays.empty()) {
+    root.refuse("catch_up", "needs `relays` to list the other relays");
+  }
+  const std::filesystem::path folder = root.has("orders_folder")
+                                           ? root.path("orders_folder")
+                                           : io::notes_on(config.keyring_file, "").parent_path();
+  config.orders_file = folder / orders_file_name(config.options.name);
+  const Result<wire::Kept> kept = read_orders(config.orders_file);
+  if (std::error_code error; root.has("orders_folder") && !is_directory(folder, error)) {
+    root.refuse("orders_folder", "must be a folder that exists; make it, or mount its disk");
+  } else if (!kept) {
+    root.refuse("orders_folder", kept.error().message +
+                                     ". Move it away, and this relay will get the orders from the "
+                                     "other relays, the servers and the robots");
+  }
+  orders.kept = kept.value_or(wire::Kept());
+}
+
+}  // namespace
 
 RelayConfig read_relay_config(config::Table root) {
   root.require("name", R"("relay-a")");
@@ -38,6 +74,7 @@ RelayConfig read_relay_config(config::Table root) {
 
   config.keyring_file = root.path("keyring");
   config.keyring = read_keyring(root);
+  read_order_keys(root, config);
   return config;
 }
 

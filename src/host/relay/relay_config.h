@@ -19,9 +19,10 @@ struct RelayConfig {
   std::string http;
   std::filesystem::path keyring_file;
   io::Keyring keyring;
+  std::filesystem::path orders_file;
 };
 
-// Also reads the keyring.
+// Also reads the keyring and the saved orders.
 RelayConfig read_relay_config(config::Table root);
 
 }  // namespace leash::host

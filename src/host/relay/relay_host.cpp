@@ -8,20 +8,32 @@
 namespace leash::host {
 
 RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
-                     const relay::Options& options, io::Warn warn)
-    : NodeHost(loop, socket, io::RelayKeys{options.name, keyring}, std::move(warn),
+                     const relay::Options& options, io::Warn warn,
+                     const std::filesystem::path& orders_file)
+    : OrderSeals(keyring),
+      NodeHost(loop, socket, io::RelayKeys{options.name, keyring}, std::move(warn),
                [&](wire::Network& network) {
-                 return relay::Relay(loop.clock().now(), options, network, entropy());
+                 relay::Options own = options;
+                 own.orders.seal =
+                     std::bind_front(&OrderSeals::seal, static_cast<OrderSeals*>(this));
+                 own.orders.is_genuine =
+                     std::bind_front(&OrderSeals::is_genuine, static_cast<OrderSeals*>(this));
+                 if (!orders_file.empty())
+                   own.orders.save = std::bind_front(&RelayHost::save_orders, this);
+                 return relay::Relay(loop.clock().now(), std::move(own), network, entropy());
                }),
       name_(options.name),
       max_wait_(options.max_wait),
       keyring_digest_(io::digest(keyring)),
       site_(keyring.site),
-      secret_ids_(io::secret_ids(keyring)) {
+      secret_ids_(io::secret_ids(keyring)),
+      orders_(orders_file) {
   load_timer_.set(now() + kLoadPeriod);
 }
 
 void RelayHost::set_keyring(io::Keyring keyring) {
+  OrderSeals::operator=(OrderSeals(keyring));
+  node_.reseal_orders();
   keyring_digest_ = io::digest(keyring);
   site_ = keyring.site;
   secret_ids_ = io::secret_ids(keyring);
@@ -51,6 +63,12 @@ std::future<io::KeysReport> RelayHost::heard_keys() {
     io::KeysReport report = network_.heard_keys().report(now());
     report.mutable_secret_ids()->Add(secret_ids_.begin(), secret_ids_.end());
     return report;
+  });
+}
+
+void RelayHost::save_orders(const wire::Kept& kept, std::uint64_t digest) {
+  orders_.save(kept, [this, digest](const Result<>& saved) {
+    loop_.post([this, digest, saved] { node_.on_orders_saved(digest, saved); });
   });
 }
 

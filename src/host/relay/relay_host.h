@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "host/node_host.h"
+#include "host/order_file.h"
+#include "host/relay/order_seals.h"
 #include "keys/heard_keys.h"
 #include "relay/relay.h"
 
 namespace leash::host {
 
-class RelayHost : public NodeHost<relay::Relay> {
+class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
  public:
   struct Snapshot {
     Instant at;  // On the relay's clock, as the times in a timeline are.
@@ -24,8 +26,10 @@ class RelayHost : public NodeHost<relay::Relay> {
     wire::Site site;
   };
 
+  // With no `orders_file`, it confirms no order.
   RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
-            const relay::Options& options, io::Warn warn);
+            const relay::Options& options, io::Warn warn,
+            const std::filesystem::path& orders_file = {});
 
   // Links whose keys this refuses end at once.
   void set_keyring(io::Keyring keyring);
@@ -38,6 +42,7 @@ class RelayHost : public NodeHost<relay::Relay> {
 
  private:
   void report_load();
+  void save_orders(const wire::Kept& kept, std::uint64_t digest);
 
   const std::string name_;
   const Instant started_ = now();
@@ -47,6 +52,7 @@ class RelayHost : public NodeHost<relay::Relay> {
   std::vector<std::uint32_t> secret_ids_;
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;
+  OrderFile orders_;
 };
 
 }  // namespace leash::host

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/hindrance.h"
+
 namespace leash::host {
 namespace {
 
@@ -44,6 +46,10 @@ void Control::enter(const Event& event) {
       robot_->pilot().set_restraints(options_.standing(true));
     }
     robot_->pilot().on_report(board_.now(), report);
+    if (obedience_) {
+      obedience_->on_report(report, report.local_stop && options_.stop_reason &&
+                                        log::is_base_fault(options_.stop_reason()));
+    }
     silent_ticks_ = report.command ? 0 : silent_ticks_ + 1;
     if (silent_ticks_ == kSilenceWorthAWord / kTickPeriod) {
       warn_("the motors get no commands until the base reports that it is at rest");
@@ -54,6 +60,7 @@ void Control::enter(const Event& event) {
   }
   event(board_.now(), *robot_);
   pass_on_answer(board_.now());
+  robot_->tell_of_orders();
   if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());
   next_timer_ = robot_->next_timer();
   if (options_.on_status) tell_status(board_.now());
@@ -89,6 +96,7 @@ void Control::take_frame(const Cameras::Frame& frame) {
   }
   bool is_history = false;
   enter([&](Instant now, robot::Robot& robot) {
+    if (obedience_) obedience_->on_frame(now, frame.state);
     const std::vector<std::string_view> past = past_images_.before(frame.main_captured);
     const robot::CameraFrame whole{number,      frame.captured, frame.image,
                                    frame.state, past,           frame.views};
@@ -118,9 +126,13 @@ void Control::set_pin(robot::Pin pin, std::uint32_t pins) {
   } else {
     options_.pin = std::move(pin);
   }
-  pins_ = pins;
-  if (!robot_) return;
-  enter([this](Instant now, auto& robot) { robot.pilot().set_pin(now, options_.pin, pins_); });
+  pins_ = std::max(pins_, pins);
+  if (robot_) enter([this](Instant now, robot::Robot&) { tell_pin(now); });
+}
+
+void Control::tell_pin(Instant now) {
+  const std::optional<robot::Pin> ordered = obedience_ ? obedience_->pin() : std::nullopt;
+  robot_->pilot().set_pin(now, ordered.value_or(options_.pin), pins_);
 }
 
 void Control::set_radio(std::string_view cell, double mbit_s) {
@@ -223,8 +235,16 @@ void Control::start() {
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
-  robot_->pilot().set_pin(now, options_.pin, pins_);
   robot_->set_radio(now, radio_);
+  tell_pin(now);
+  if (options_.orders.restrain) {
+    robot_->obey(
+        obedience_.emplace(std::move(options_.orders), robot_->pilot(), [this](Instant at) {
+          if (options_.add_pin) pins_ = options_.add_pin();
+          tell_pin(at);
+        }));
+    obedience_->begin(now);
+  }
   tell_pilot(now);
 }
 

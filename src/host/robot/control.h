@@ -41,8 +41,10 @@ struct RobotOptions {
   std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
   robot::Declared declared;
+  robot::ObedienceOptions orders;  // With no `restrain`, the robot takes no part in orders.
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;     // As in MotorBase.
+  std::function<std::uint32_t()> add_pin;                  // As in CheckedBase.
   std::function<std::string()> inherited;                  // As in Restraints.
   std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.
   std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
@@ -100,6 +102,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
                  std::span<const float> state);
   void take_frame(const Cameras::Frame& frame);
   void tell_pilot(Instant now);
+  void tell_pin(Instant now);
   void pass_on_answer(Instant now);
   void set_syncing_done(bool syncing);
   void tell_status(Instant now);
@@ -135,6 +138,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::optional<Answer> answer_;                  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
   std::optional<robot::Robot> robot_;
+  std::optional<robot::Obedience> obedience_;
 };
 
 }  // namespace leash::host

@@ -43,6 +43,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_, spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
+      orders_(config.log_folder / "orders"),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn) {
   const bool keeps_frames = config.options.past_frames.count > 0;
@@ -158,6 +159,9 @@ Result<> DeployedRobot::reload_key() {
 
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
+  options.orders.store = orders_.open_copy(voice_.warn);
+  options.orders.restrain = [this](const auto& change) { restraints_.change(change); };
+  options.add_pin = [this] { return base_.add_pin(); };
   options.inherited = [this] { return restraints_.inherited(); };
   options.standing = [this](bool only_at_rest) {
     return fmt::to_string(fmt::join(restraints_.standing(only_at_rest), "; "));

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "host/console.h"
+#include "host/order_file.h"
 #include "host/outlet.h"
 #include "host/robot/checked_base.h"
 #include "host/robot/robot_config.h"
@@ -103,6 +104,7 @@ class DeployedRobot {
   io::SecureNetwork network_;
   Restraints restraints_;
   CheckedBase base_;
+  OrderFile orders_;
   RobotHost host_;
   retention::Custodian custodian_;
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;

@@ -64,6 +64,10 @@ std::string explain_state(const Moment& moment) {
   }
   if (moment.priority) text += line("priority", describe(*moment.priority, moment.boot));
   if (moment.pin) text += line("pin", describe(*moment.pin, moment.boot));
+  if (moment.orders) {
+    for (const auto& order : moment.orders->orders().orders())
+      text += line("order", describe(order));
+  }
   if (moment.speed_limit && moment.speed_limit->speed_limit().has_um_s()) {
     text += line("speed limit",
                  fmt::format("{:g} m/s", moment.speed_limit->speed_limit().um_s() / 1e6));

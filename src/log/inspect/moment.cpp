@@ -116,7 +116,7 @@ class MomentFinder final : public DatedVisitor {
     }
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
         record.has_refusals() || record.has_missed() || record.has_end() || record.has_done() ||
-        record.has_pin() || record.has_speed_limit()) {
+        record.has_pin() || record.has_orders() || record.has_speed_limit()) {
       add_event({time, describe(record, boot())});
     }
   }
@@ -134,6 +134,7 @@ class MomentFinder final : public DatedVisitor {
     if (record.has_instruction()) keep(moment_.instruction, "instruction");
     if (record.has_priority()) keep(moment_.priority, "priority");
     if (record.has_pin()) keep(moment_.pin, "pin");
+    if (record.has_orders()) keep(moment_.orders, "orders");
     if (record.has_attached()) keep(moment_.attached, "relay");
     if (record.has_hindrance()) keep(moment_.hindrance, "hindrance");
     if (record.has_speed_limit()) keep(moment_.speed_limit, "speed limit");

@@ -55,9 +55,10 @@ struct Moment {
   bool confirmed = false;
   std::string why_none;               // If there is no candidate.
   std::optional<Schedule> plan;       // The last one to start by then.
-  std::optional<Record> instruction;  // These six were in force.
+  std::optional<Record> instruction;  // These seven were in force.
   std::optional<Record> priority;
   std::optional<Record> pin;
+  std::optional<Record> orders;
   std::optional<Record> attached;
   std::optional<Record> hindrance;
   std::optional<Record> speed_limit;

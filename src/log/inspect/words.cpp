@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/unnamed.h"
+#include "orders/sources.h"
 
 namespace leash::log {
 namespace {
@@ -32,6 +33,14 @@ std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
       frame_age(schedule, schedule.first_tick(), boot) / 1ms, describe_model(schedule),
       printable(schedule.relay()), schedule.epoch(), describe(schedule.named()),
       schedule.renews() ? "; the base may be told to keep its speed until it starts" : "");
+}
+
+std::string describe_orders(const Orders& orders) {
+  std::string text;
+  for (const Orders::Order& order : orders.orders()) {
+    text += (text.empty() ? "under order " : "; and ") + describe(order);
+  }
+  return text.empty() ? "no operator's order binds it any more" : text;
 }
 
 std::string describe_pin(const Pin& pin) {
@@ -70,6 +79,9 @@ std::string describe_stop(const TimedStop& stop) {
 std::string describe_hindrance(const Hindrance& hindrance) {
   std::string words(describe(hindrance.reason()));
   if (!hindrance.restraints().empty()) {
+    const bool is_ordered =
+        hindrance.restraints().find(rules_of(orders::Source::kOperator).words) != std::string::npos;
+    if (is_ordered && hindrance.reason() == Hindrance::HELD) words = "it is held";
     return fmt::format("{} ({})", words, printable(hindrance.restraints()));
   }
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
@@ -113,8 +125,6 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.instruction().text());
     case Record::kRefusals:
       return describe_refusals(record.refusals());
-    case Record::kOrders:
-      return "the orders in force changed";
     case Record::kAnchor:
       return "read the wall clock";
     case Record::kEnd:
@@ -136,10 +146,17 @@ std::string describe(const Record& record, const Boot& boot) {
       return describe_stop(record.stop());
     case Record::kPin:
       return describe_pin(record.pin());
+    case Record::kOrders:
+      return describe_orders(record.orders());
     case Record::BODY_NOT_SET:
       break;
   }
   return "a record that only a later release can read";
+}
+
+std::string describe(const Orders::Order& order) {
+  return fmt::format("{}: {}, by {}: {:?}", printable(order.id()), printable(order.what()),
+                     printable(order.by()), order.why());
 }
 
 std::string describe(const NamedValues& values) {

@@ -20,6 +20,7 @@ std::string describe(const Record& record, const Boot& boot);
 // Each after a comma.
 using NamedValues = google::protobuf::RepeatedPtrField<NamedValue>;
 std::string describe(const NamedValues& values);
+std::string describe(const Orders::Order& order);
 std::string describe(const Damage& damage);
 std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
 std::string describe_deletion(const std::string& segment);

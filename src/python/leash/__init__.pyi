@@ -169,3 +169,40 @@ class Robot:
     def state(self) -> State: ...
     def reload_key(self) -> None:
         """Takes a rotated key from the same file. On RuntimeError the old key stays."""
+
+_Order = dict[str, Any]
+_Orders = list[_Order]
+
+class OrderError(RuntimeError):
+    """The order is not durable, or not every robot was seen to obey. It may still be in force."""
+    result: Any
+
+class Operator:
+    """Gives a fleet orders, as `leash order` does. See docs/orders.md.
+
+    Each call blocks, and returns what that command's --json prints. Bad input raises ValueError,
+    and changes nothing.
+    """
+    def __init__(self, key: str | os.PathLike[str], relays: Sequence[str] = ...) -> None: ...
+    def hold(self, *, why: str, all: bool = False, site: str | None = None,
+             robots: Sequence[str] | None = None, percent: float | None = None,
+             area: Sequence[float] | None = None, wait: bool = False,
+             timeout: float = 10) -> _Order:
+        """Brakes the robots to rest, until it is lifted. It is not an emergency stop."""
+    def limit(self, m_s: float, *, why: str, all: bool = False, site: str | None = None,
+              robots: Sequence[str] | None = None, percent: float | None = None,
+              area: Sequence[float] | None = None, wait: bool = False,
+              timeout: float = 10) -> _Order: ...
+    def model(self, version: str, fallback: str = "", force: bool = False, *, why: str,
+              all: bool = False, site: str | None = None, robots: Sequence[str] | None = None,
+              percent: float | None = None, area: Sequence[float] | None = None,
+              wait: bool = False, timeout: float = 10) -> _Order:
+        """It takes the place of each robot's own pin, and of any earlier order's."""
+    def clear(self, *, why: str, all: bool = False, site: str | None = None,
+              robots: Sequence[str] | None = None, percent: float | None = None,
+              area: Sequence[float] | None = None, wait: bool = False,
+              timeout: float = 10) -> _Order:
+        """Clears the faults that the robots' bases have now. It always waits."""
+    def lift(self, id: str, *, why: str = "", force: bool = False,
+             timeout: float = 10) -> _Order: ...
+    def list(self, *, history: bool = False, timeout: float = 10) -> _Orders: ...

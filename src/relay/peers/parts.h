@@ -9,6 +9,7 @@
 #include "relay/cluster/mesh.h"
 #include "relay/cluster/supply.h"
 #include "relay/counts.h"
+#include "relay/orders/marshal.h"
 #include "relay/plans/delivery.h"
 #include "relay/relay.h"
 #include "relay/robots/fleet.h"
@@ -19,14 +20,15 @@ namespace leash::relay {
 
 struct Parts {
   // The scheduler calls `tell` when a robot must hear of a change at once.
-  Parts(Options given, wire::Network& network, std::uint64_t seed,
+  Parts(Instant now, Options given, wire::Network& network, std::uint64_t seed,
         std::function<void(Instant, RobotLink&)> tell)
       : options(std::move(given)),
         mesh(options.name, options.address, options.relays, network, seed),
         fleet(network),
         pool(network),
         scheduler(fleet, pool, counts, options.max_wait, seed, std::move(tell)),
-        delivery(fleet, pool, counts, options.on_plan) {}
+        delivery(fleet, pool, counts, options.on_plan),
+        replica(now, options.name, std::move(options.orders), mesh) {}
 
   Options options;
   Counts counts;
@@ -37,6 +39,8 @@ struct Parts {
   Delivery delivery;
   Fitness fitness;
   Supply supply;
+  Replica replica;
+  Marshal marshal{replica, fleet, pool};
 };
 
 }  // namespace leash::relay

@@ -5,7 +5,13 @@ namespace leash::relay {
 bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kHello:
+      parts_.replica.on_hello(now, link, message.hello());
+      parts_.marshal.follow(now);
       parts_.mesh.on_hello(now, link, message.hello());
+      return true;
+    case wire::Envelope::kOrderNews:
+      parts_.replica.on_peer_news(now, link, message.order_news());
+      parts_.marshal.follow(now);
       return true;
     case wire::Envelope::kDirectory:
       parts_.mesh.on_directory(message.directory());

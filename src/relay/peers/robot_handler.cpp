@@ -21,7 +21,12 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
     echo(robot, true);
     return true;
   }
+  if (message.has_order_news()) {
+    parts_.marshal.on_news(now, robot, message.order_news());
+    return true;
+  }
   if (!message.has_frame()) return false;
+  parts_.marshal.on_frame(robot, message.frame());
   parts_.counts.add(Event::kFrameReceived);
   if (robot.on_frame(now, *message.mutable_frame())) {
     parts_.scheduler.on_frame(now, robot);
@@ -36,6 +41,7 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
   const std::uint32_t epoch = robot.last().epoch();
   const std::uint32_t instruction = robot.last().instruction();
   const bool doubted = robot.last().doubts() && robot.heard() > now - kDoubtLasts;
+  parts_.marshal.on_heartbeat(now, robot, beat);
   if (!robot.on_heartbeat(now, beat)) return false;
   if (robot.last().doubts() && !doubted) on_doubt(now, robot.last().primary());
   if (robot.last().has_sign_off()) parts_.fleet.on_sign_off(now, robot);
@@ -49,8 +55,8 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
     } else if (robot.last().instruction() != instruction && robot.last().chained() == 0) {
       parts_.delivery.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
     }
-    robot.directory_feed.serve(now, robot.last().directory_digest(), parts_.mesh.directory(),
-                               robot.channel);
+    parts_.mesh.serve_directory(now, robot.last().directory_digest(), robot.directory_feed,
+                                robot.channel);
   }
   parts_.scheduler.on_heartbeat(now, robot);
   echo(robot, false);
@@ -76,7 +82,7 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
   // A lower welcome would outrank even that the other relay's servers are too late.
   if (dead_end_) echo.set_reach(std::min(echo.reach(), 1U));
-  if (!parts_.fitness.open()) echo.set_welcome(wire::CLOSED);
+  if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
   echo.set_throttle_ms(parts_.fitness.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
   robot.send_echo(message, unasked,

@@ -26,6 +26,10 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
     server.courier.on_receipt(now, server.channel, message.receipt());
     return true;
   }
+  if (message.has_order_news()) {
+    parts_.marshal.on_news(now, server, message.order_news());
+    return true;
+  }
   if (!message.has_answer()) return false;
   wire::Answer& answer = *message.mutable_answer();
   if (answer.request() == 0) {
@@ -45,6 +49,7 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
 }
 
 void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer) {
+  parts_.marshal.on_offer(now, server, offer);
   // Its offers are still answered, or the server would give the link up before its list had come.
   const bool cleared = is_cleared(server);
   if (!cleared) {
@@ -79,8 +84,7 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   server.throttle = parts_.fitness.throttle_for(server.channel.link());
   need.set_throttle_ms(server.throttle / 1ms);
   server.channel.send(message);
-  server.directory_feed.serve(now, offer.directory_digest(), parts_.mesh.directory(),
-                              server.channel);
+  parts_.mesh.serve_directory(now, offer.directory_digest(), server.directory_feed, server.channel);
 }
 
 void ServerHandler::on_copy(Instant now, wire::Envelope& message) {

@@ -25,7 +25,7 @@ class ServerHandler {
 
  private:
   [[nodiscard]] bool is_cleared(const ServerLink& server) const {
-    return network_.is_cleared(server.channel.link());
+    return network_.is_cleared(server.channel.link()) && !server.orders.may_know_more;
   }
   void on_offer(Instant now, ServerLink& server, wire::Offer& offer);
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer);

@@ -1,0 +1,125 @@
+// `leash order`: the control room's orders to a fleet.
+#include <memory>
+
+#include "cli/command.h"
+#include "control_room/operator.h"
+
+namespace leash::cli {
+namespace {
+
+using control_room::Reply;
+
+struct OrderFlags {
+  control_room::Operator caller;
+  control_room::Robots robots;
+  control_room::Manner manner;
+  bool json = false;
+  bool history = false;
+  double m_s = 0;
+  std::string word;  // A version or an id.
+  std::string fallback;
+};
+
+Exit print_reply(const Reply& reply, bool json) {
+  fmt::print("{}", json ? reply.json : reply.text);
+  std::fflush(stdout);
+  for (const std::string& problem : reply.problems) fmt::print(stderr, "leash: {}\n", problem);
+  if (reply.outcome == Reply::Outcome::kFailed) return Exit::kFleetFault;
+  return reply.outcome == Reply::Outcome::kWell ? Exit::kWell : Exit::kFleetWarning;
+}
+
+// A flag with an empty value, as from an unset variable, must not widen the order to all robots.
+template <typename Value>
+CLI::Option* add_narrowing(CLI::App& verb, const std::string& name, std::optional<Value>& value,
+                           const std::string& help) {
+  return verb
+      .add_option_function<Value>(
+          name, [&value](const Value& given) { value = given; }, help)
+      ->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
+}
+
+void add_choice_of_robots(CLI::App& verb, OrderFlags& flags) {
+  control_room::Robots& robots = flags.robots;
+  verb.add_option("--why", flags.manner.why, "The reason, which each robot logs")->required();
+  verb.add_flag("--all", robots.all, "Every robot");
+  add_narrowing(verb, "--site", robots.site, "Only the robots of this site");
+  add_narrowing(verb, "--robots", robots.names, "Only these names, or patterns such as 'picker-*'")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_narrowing(verb, "--percent", robots.percent,
+                "Only this share of the robots. A larger share includes a smaller one");
+  add_narrowing(verb, "--area", robots.area,
+                "Only while inside X1,Y1,X2,Y2 in metres, or a polygon of more corners, or "
+                "where the position is unknown")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+}  // namespace
+
+void add_order(CLI::App& app) {
+  CLI::App& order = *app.add_subcommand("order", "Hold, slow or change the model of a fleet");
+  order.require_subcommand(1);
+  order.footer(
+      "A hold is not an emergency stop. The exit status is 0 if the order is durable, 5 if it is "
+      "not, and 4 if it is, but --wait has not seen every robot obey.");
+  const auto flags = std::make_shared<OrderFlags>();
+  const auto add_verb = [&](const std::string& name, const std::string& summary,
+                            std::string_view example,
+                            Result<Reply> (*act)(const OrderFlags&)) -> CLI::App& {
+    CLI::App& verb = add_command(
+        order, name, summary,
+        fmt::format("leash order {} {} --relay 10.0.0.7:7300 --key night-shift.key", name, example),
+        [=]() -> Result<Exit> { return print_reply(TRY(act(*flags)), flags->json); });
+    verb.add_option("--relay", flags->caller.relays,
+                    "HOST:PORT of a relay. One that is up is enough to find the others")
+        ->envname("LEASH_RELAY")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    verb.add_option("--key", flags->caller.key_file, "A key that was issued with --role operator")
+        ->envname("LEASH_KEY")
+        ->required();
+    verb.add_option("--timeout", flags->manner.timeout_s, "Seconds to keep trying")
+        ->capture_default_str();
+    verb.add_flag("--json", flags->json, "Print JSON");
+    return verb;
+  };
+
+  CLI::App& hold = add_verb("hold", "Brake robots to rest, until the order is lifted",
+                            "--all --why 'spill in aisle 4' --wait",
+                            [](const OrderFlags& f) { return f.caller.hold(f.robots, f.manner); });
+  CLI::App& limit = add_verb("limit", "Limit robots' speed, until the order is lifted",
+                             "0.3 --area 0,0,20,8 --why 'wet floor'", [](const OrderFlags& f) {
+                               return f.caller.limit(f.m_s, f.robots, f.manner);
+                             });
+  limit.add_option("M_S", flags->m_s, "Metres a second")->required();
+  CLI::App& model = add_verb(
+      "model", "Let only one model version plan for robots. The latest stands",
+      "v2 --percent 5 --why canary",
+      [](const OrderFlags& f) { return f.caller.model(f.word, f.fallback, f.robots, f.manner); });
+  model.add_option("VERSION", flags->word, "As `leash status` shows it")->required();
+  model.add_option("--fallback", flags->fallback, "It plans while VERSION cannot");
+  model.add_flag("--force", flags->manner.force, "Even if no server has VERSION");
+  for (CLI::App* verb : {&hold, &limit, &model}) {
+    add_choice_of_robots(*verb, *flags);
+    verb->add_flag("--wait", flags->manner.wait, "Wait until the robots obey, and name the rest");
+  }
+
+  CLI::App& clear = add_verb("clear", "Clear the faults that robots' bases have now",
+                             "--robots picker-7 --why 'brakes checked'", [](const OrderFlags& f) {
+                               return f.caller.clear(f.robots, f.manner);
+                             });
+  add_choice_of_robots(clear, *flags);
+
+  CLI::App& lift = add_verb("lift", "End an order", "9f04c1d2-7",
+                            [](const OrderFlags& f) { return f.caller.lift(f.word, f.manner); });
+  lift.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
+  lift.add_option("--why", flags->manner.why, "The reason, for the history");
+  lift.add_flag("--force", flags->manner.force, "Even if no relay knows the order");
+
+  add_verb("list", "Show the orders in force", "--history", [](const OrderFlags& f) {
+    return f.caller.list(f.history, f.manner);
+  }).add_flag("--history", flags->history, "And the latest that were lifted");
+}
+
+}  // namespace leash::cli

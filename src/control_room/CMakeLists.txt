@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+leash_library(control_room leash_net leash_orders)
+target_link_libraries(leash_control_room PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,224 @@
+#include "control_room/replies.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+namespace leash::control_room {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Holder = orders::Findings::Holder;
+using Answering = orders::Findings::Robot;
+
+std::string dump(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string time_of(const wire::Signature& signature) {
+  constexpr std::int64_t kYear9999 = 253'402'300'799;
+  const std::time_t unix_s = std::clamp<std::int64_t>(signature.unix_ms() / 1000, 0, kYear9999);
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_s));
+}
+
+Json json_of(const wire::Signature& signature) {
+  return {{"by", signature.by()}, {"why", signature.why()}, {"at", time_of(signature)}};
+}
+
+Json json_of(const wire::Order& order) {
+  Json json = {{"id", orders::id_text(order)}};
+  // A lift was forced, so nothing else is known.
+  if (!order.has_given()) return json;
+  const wire::Selection& robots = order.robots();
+  json["verb"] = orders::verb_of(order);
+  if (order.kind() == wire::Order::LIMIT) json["m_s"] = order.limit_um_s() / 1e6;
+  if (order.kind() == wire::Order::MODEL) json["version"] = order.version();
+  if (!order.fallback().empty()) json["fallback"] = order.fallback();
+  if (!robots.site().empty()) json["site"] = robots.site();
+  if (!robots.names().empty()) json["robots"] = robots.names();
+  if (robots.has_hundredths()) json["percent"] = robots.hundredths() / 100.0;
+  if (orders::has_area(order)) json["area"] = robots.area();
+  json.update(json_of(order.given()));
+  return json;
+}
+
+std::string words_of(const wire::Order& order) {
+  if (!order.has_given()) return orders::id_text(order);
+  return fmt::format("{}  {}: {}", orders::id_text(order), orders::describe_action(order),
+                     orders::describe_robots(order));
+}
+
+std::string words_of(std::string_view deed, const wire::Signature& signature) {
+  return fmt::format("  {} by {} at {}{}{}\n", deed, signature.by(), time_of(signature),
+                     signature.why().empty() ? "" : ": ", signature.why());
+}
+
+// Gathers one site's problems.
+struct Complaints {
+  Reply& reply;
+  const orders::Findings& site;
+
+  void add(Reply::Outcome outcome, const std::string& sentence) const {
+    reply.outcome = std::max(reply.outcome, outcome);
+    reply.problems.push_back(site.site.empty() ? sentence : "at " + site.site + ", " + sentence);
+  }
+  void name(const std::vector<std::string>& relays, std::string_view trouble) const {
+    if (!relays.empty()) add({}, fmt::format("{}: {}", trouble, fmt::join(relays, ", ")));
+  }
+  // False if no relay has answered.
+  [[nodiscard]] bool check_reach(const Round& round) const {
+    if (site.relays.empty()) {
+      add(Reply::Outcome::kFailed,
+          "no relay answered. Check the address, that the key is not revoked, and that the relays "
+          "run a later release than 0.4.0");
+      for (const std::string& warning : round.warnings) add({}, warning);
+    }
+    for (const std::string& trouble : site.troubles) add({}, trouble);
+    return !site.relays.empty();
+  }
+};
+
+void check_reading(const Round& reading, Reply& reply) {
+  for (const orders::Findings& site : reading.sites) {
+    const Complaints complaints{reply, site};
+    if (!complaints.check_reach(reading)) continue;
+    if (!site.caught_up) {
+      complaints.add(Reply::Outcome::kFailed,
+                     "no relay has caught up, so the orders are not known");
+    }
+    complaints.name(site.relays_that_are(Holder::UNHEARD),
+                    "these relays are not heard, and may know of other orders");
+  }
+}
+
+void check_durable(const Complaints& complaints) {
+  const orders::Findings& site = complaints.site;
+  const std::vector<std::string> saved = site.relays_that_are(Holder::SAVED);
+  if (site.refused) return complaints.add(Reply::Outcome::kFailed, "the relays refused it");
+  if (!site.durable()) {
+    complaints.add(Reply::Outcome::kFailed,
+                   fmt::format("it is NOT durable, since {} saved it. It takes effect where it has "
+                               "reached, and spreads as relays return",
+                               saved.empty() ? "no relay has" : "only " + saved.front() + " has"));
+  }
+  complaints.name(site.relays_that_are(Holder::UNSAVED), "these relays have not saved it");
+  complaints.name(site.relays_that_are(Holder::UNHEARD),
+                  "these relays are not heard, so a robot that reaches only them may not have it");
+  complaints.name(site.relays_that_are(Holder::TOO_OLD),
+                  "these relays run 0.4.0, and ignore orders until they are upgraded");
+}
+
+std::string excuse_of(const Answering& robot) {
+  if (robot.state() == Answering::TOO_OLD) return "it runs 0.4.0, which obeys only holds";
+  if (robot.state() == Answering::SLOWING) return "it has the order, and has not been seen to slow";
+  return fmt::format("it has not confirmed the order, and was last heard {:.1f} s ago",
+                     robot.silent_ms() / 1e3);
+}
+
+void add_roll_call(const Round& round, Reply& reply, Json& json) {
+  Json obeying = Json::array();
+  Json others = Json::array();
+  std::string named;
+  for (const orders::Findings& site : round.sites) {
+    for (const auto& [name, robot] : site.robots) {
+      if (robot.state() == Answering::OBEYS) {
+        obeying.push_back(name);
+        continue;
+      }
+      others.push_back({{"robot", name}, {"why", excuse_of(robot)}});
+      named += fmt::format("  {}: {}\n", name, excuse_of(robot));
+    }
+    if (!round.errand.wait || site.relays.empty() || site.all_obey()) continue;
+    const Complaints complaints{reply, site};
+    complaints.add(Reply::Outcome::kNotObeyed, "not every robot is known to obey");
+    complaints.name(site.unreached, "these relays cannot be asked from here about their robots");
+  }
+  const std::size_t all = obeying.size() + others.size();
+  if (all == 0 && reply.outcome != Reply::Outcome::kFailed) {
+    reply.problems.emplace_back("the order is for none of the robots that the relays hear now");
+  }
+  if (!round.errand.wait) return;
+  reply.text += fmt::format("{} of {} robots obey.\n{}", obeying.size(), all, named);
+  json["obeying"] = std::move(obeying);
+  json["not_obeying"] = std::move(others);
+}
+
+}  // namespace
+
+Reply reply_to_change(const Round& round) {
+  const orders::Errand& errand = round.errand;
+  const wire::Order& order = errand.give ? *errand.give : errand.lift->order();
+  if (!order.has_id()) return reply_to_no_change(round);
+  Reply reply;
+  std::vector<std::string> saved;
+  for (const orders::Findings& site : round.sites) {
+    const Complaints complaints{reply, site};
+    if (complaints.check_reach(round)) check_durable(complaints);
+    std::ranges::copy(site.relays_that_are(Holder::SAVED), std::back_inserter(saved));
+  }
+  const bool durable = reply.outcome != Reply::Outcome::kFailed;
+  Json json = json_of(order);
+  if (errand.lift) json["lifted"] = json_of(errand.lift->lifted());
+  json["durable"] = durable;
+  json["saved_by"] = saved;
+  reply.text = fmt::format("{}\n", words_of(order));
+  if (durable) {
+    reply.text += fmt::format("The {} is saved by {}.\n", errand.lift ? "lift" : "order",
+                              fmt::join(saved, ", "));
+  }
+  if (errand.roll_call) add_roll_call(round, reply, json);
+  json["problems"] = reply.problems;
+  reply.json = dump(json);
+  return reply;
+}
+
+Reply reply_to_no_change(const Round& reading) {
+  Reply reply{.outcome = Reply::Outcome::kFailed};
+  check_reading(reading, reply);
+  reply.problems.emplace_back("nothing was changed");
+  reply.json = dump({{"id", nullptr}, {"durable", false}, {"problems", reply.problems}});
+  return reply;
+}
+
+Reply reply_to_list(const Round& reading) {
+  struct Listed {
+    wire::History::Entry entry;
+    std::vector<std::string> sites;  // At which it is in force.
+  };
+  std::map<std::pair<std::int64_t, orders::Id>, Listed> all;  // The oldest first.
+  const auto place = [&](const wire::Order& order) -> Listed& {
+    return all[{order.given().unix_ms(), orders::id_of(order)}];
+  };
+  for (const orders::Findings& site : reading.sites) {
+    for (const auto& entry : site.history.message().entries()) place(entry.order()).entry = entry;
+    for (const wire::Order& order : site.book.orders()) {
+      *place(order).entry.mutable_order() = order;
+      place(order).sites.push_back(site.site);
+    }
+  }
+  Reply reply;
+  check_reading(reading, reply);
+  Json list = Json::array();
+  for (const auto& [entry, sites] : std::views::values(all)) {
+    Json& json = list.emplace_back(json_of(entry.order()));
+    reply.text += words_of(entry.order()) + '\n';
+    if (entry.order().has_given()) reply.text += words_of("given", entry.order().given());
+    if (entry.has_lifted()) {
+      json["lifted"] = json_of(entry.lifted());
+      reply.text += words_of("lifted", entry.lifted());
+    }
+    if (sites.empty() || sites.front().empty()) continue;
+    json["in_force_at"] = sites;
+    if (sites.size() < reading.sites.size() && entry.order().robots().site().empty()) {
+      reply.text += fmt::format("  in force only at {}\n", fmt::join(sites, ", "));
+    }
+  }
+  if (all.empty() && reply.outcome == Reply::Outcome::kWell) reply.text = "No order is in force.\n";
+  reply.json = dump(list);
+  return reply;
+}
+
+}  // namespace leash::control_room

@@ -1,0 +1,20 @@
+// What came of an errand, for people and for programs.
+#pragma once
+
+#include "control_room/operator.h"
+#include "orders/messenger.h"
+
+namespace leash::control_room {
+
+struct Round {
+  orders::Errand errand;
+  std::vector<orders::Findings> sites;
+  std::vector<std::string> warnings;  // The network's, such as of a wrong key.
+};
+
+Reply reply_to_change(const Round& round);
+// The relays could not say what is in force, so the command went no further.
+Reply reply_to_no_change(const Round& reading);
+Reply reply_to_list(const Round& reading);
+
+}  // namespace leash::control_room

@@ -1,0 +1,24 @@
+// Seals the editions of the orders that robots and servers carry.
+// Only a holder of one of the keyring's secrets can make a seal, or check one.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "keys/keys.h"
+#include "wire/orders.pb.h"
+
+namespace leash::host {
+
+class OrderSeals {
+ public:
+  explicit OrderSeals(const io::Keyring& keyring) : secrets_(keyring.secrets) {}
+
+  [[nodiscard]] std::string seal(const std::string& edition) const;
+  [[nodiscard]] bool is_genuine(const wire::SealedEdition& sealed) const;
+
+ private:
+  std::vector<io::Secret> secrets_;
+};
+
+}  // namespace leash::host

@@ -1,0 +1,115 @@
+#include "ops/orders.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "orders/order.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr int kDisobedientNamed = 10;
+
+struct InForce {
+  const wire::Order* order = nullptr;
+  std::size_t obeying = 0;
+  std::vector<std::string> others;
+};
+
+std::vector<InForce> in_force(const Overview& fleet) {
+  std::map<std::string, InForce> by_id;
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const wire::Order& order : relay.orders()) by_id[orders::id_text(order)].order = &order;
+  }
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (robot.state.has_sign_off()) continue;
+    for (const std::string& id : robot.state.obeys()) ++by_id[id].obeying;
+    for (const std::string& id : robot.state.disobeys()) by_id[id].others.push_back(as_text(name));
+  }
+  std::vector<InForce> all;
+  for (InForce& one : std::views::values(by_id)) {
+    if (one.order != nullptr) all.push_back(std::move(one));
+  }
+  std::ranges::stable_sort(all, {},
+                           [](const InForce& one) { return one.order->given().unix_ms(); });
+  return all;
+}
+
+std::string first_of(const std::vector<std::string>& names) {
+  return fmt::format("{}{}", fmt::join(std::views::take(names, kDisobedientNamed), ", "),
+                     names.size() > kDisobedientNamed ? " and more" : "");
+}
+
+}  // namespace
+
+void add_orders(const relay::OrdersView& orders, RelayState& state) {
+  state.mutable_orders()->Add(orders.in_force.begin(), orders.in_force.end());
+  state.set_catching_up(orders.catching_up);
+  state.mutable_awaited()->Add(orders.awaited.begin(), orders.awaited.end());
+  state.set_orders_unsaved(orders.disk_trouble);
+}
+
+Json orders_json(const Overview& fleet) {
+  Json list = Json::array();
+  for (const auto& [order, obeying, others] : in_force(fleet)) {
+    list.push_back({{"id", orders::id_text(*order)},
+                    {"verb", orders::verb_of(*order)},
+                    {"what", as_text(orders::describe_action(*order))},
+                    {"whom", as_text(orders::describe_robots(*order))},
+                    {"by", as_text(order->given().by())},
+                    {"why", as_text(order->given().why())},
+                    {"unix_s", order->given().unix_ms() / 1000},
+                    {"area", order->robots().area()},
+                    {"obeying", obeying},
+                    {"not_obeying", others.size()}});
+  }
+  return list;
+}
+
+std::string orders_text(const Json& orders) {
+  std::string text;
+  for (const Json& order : orders) {
+    const auto word = [&](const char* key) { return order[key].get<std::string>(); };
+    const std::size_t obeying = order["obeying"];
+    text += fmt::format("Order     {}  {}: {}. By {}: {}. {} of {} robots obey.\n", word("id"),
+                        word("what"), word("whom"), word("by"), word("why"), obeying,
+                        obeying + order["not_obeying"].get<std::size_t>());
+  }
+  return text;
+}
+
+std::vector<Finding> judge_orders(const Overview& fleet) {
+  constexpr std::uint64_t kCatchesUpWithinMs = 5000;
+  const bool none_steers = std::ranges::all_of(fleet.states.relays(), &RelayState::catching_up);
+  std::vector<Finding> findings;
+  for (const RelayState& relay : fleet.states.relays()) {
+    const std::string name = as_text(relay.name());
+    if (relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) {
+      findings.push_back(
+          {none_steers ? Level::kFault : Level::kWarning, "orders_unknown",
+           fmt::format("{} steers no robot, since it may have missed an order. Start the relays "
+                       "that it waits for ({}). If they are gone for good, write catch_up = "
+                       "\"alone\" in its config.",
+                       name, as_text(fmt::to_string(fmt::join(relay.awaited(), ", "))))});
+    }
+    if (!relay.orders_unsaved().empty()) {
+      findings.push_back(
+          {Level::kWarning, "orders_unsaved",
+           fmt::format("{} cannot save orders: {}.", name, as_text(relay.orders_unsaved()))});
+    }
+  }
+  for (const auto& [order, obeying, others] : in_force(fleet)) {
+    if (others.empty()) continue;
+    findings.push_back(
+        {Level::kWarning, "order_not_obeyed",
+         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}. Robots of "
+                     "0.4.0 obey only holds.",
+                     orders::id_text(*order), as_text(orders::describe_action(*order)),
+                     counted(others.size(), "robot"), first_of(others))});
+  }
+  return findings;
+}
+
+}  // namespace leash::ops

@@ -1,0 +1,14 @@
+// Operators' orders, as status and the page show them.
+#pragma once
+
+#include "ops/documents.h"
+
+namespace leash::ops {
+
+void add_orders(const relay::OrdersView& orders, RelayState& state);
+// Those in force at any relay, the oldest first, with the robots that they bind.
+Json orders_json(const Overview& fleet);
+std::string orders_text(const Json& orders);
+std::vector<Finding> judge_orders(const Overview& fleet);
+
+}  // namespace leash::ops

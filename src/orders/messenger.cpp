@@ -1,0 +1,252 @@
+#include "orders/messenger.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "base/random.h"
+#include "wire/roster.h"
+
+namespace leash::orders {
+namespace {
+
+constexpr Duration kRoundPeriod = 50ms;
+constexpr Duration kRedialAfter = 1s;
+// For which a site's other relays are waited for, once one has answered.
+constexpr Duration kStragglersWait = 1500ms;
+// A robot's standby relay hears it less often, and knows less of where it is.
+constexpr std::uint32_t kElsewhereCountsForMs = 3000;
+
+void merge_robot(Findings::Robot& known, const Findings::Robot& other) {
+  const auto age = [](const Findings::Robot& robot) {
+    return std::uint64_t{robot.silent_ms()} + (robot.elsewhere() ? 0 : kElsewhereCountsForMs);
+  };
+  const auto state = std::max(known.state(), other.state());
+  if (age(other) < age(known)) known = other;
+  known.set_state(state);
+}
+
+}  // namespace
+
+std::vector<std::string> Findings::relays_that_are(Holder::State state) const {
+  std::vector<std::string> names;
+  for (const auto& [name, own] : relays) {
+    if (own == state) names.push_back(name);
+  }
+  return names;
+}
+
+bool Findings::durable() const {
+  return relays_that_are(Holder::SAVED).size() >= (relays.size() == 1 ? 1 : 2);
+}
+
+bool Findings::all_obey() const {
+  return !relays.empty() && unreached.empty() && relays_that_are(Holder::TOO_OLD).empty() &&
+         std::ranges::all_of(std::views::values(robots),
+                             [](const Robot& robot) { return robot.state() == Robot::OBEYS; });
+}
+
+Messenger::Messenger(const Seeds& seeds, wire::Network& network) : network_(network) {
+  for (const auto& [name, addresses] : seeds) {
+    Site& site = sites_[name];
+    for (const std::string& address : addresses) site.lines[address];
+  }
+}
+
+void Messenger::begin(Instant now, Errand errand) {
+  errand_ = std::move(errand);
+  give_up_ = now + errand_.patience;
+  start_afresh(now);
+}
+
+void Messenger::start_afresh(Instant now) {
+  first_request_ = requests_ + 1;
+  for (Site& site : std::views::values(sites_)) {
+    site.first_report = kNever;
+    for (Line& line : std::views::values(site.lines)) line.report.reset();
+  }
+  next_round_ = now;
+  on_timer(now);
+}
+
+void Messenger::hang_up() {
+  wire::Envelope message;
+  message.mutable_order_request()->set_done(true);
+  for (Site& site : std::views::values(sites_)) {
+    for (Line& line : std::views::values(site.lines)) {
+      if (line.channel) line.channel->send(message);
+      line.channel.reset();
+      network_.close(std::exchange(line.link, {}));
+    }
+  }
+}
+
+bool Messenger::concerns(const std::string& site) const {
+  return errand_.site.empty() || errand_.site == site;
+}
+
+Messenger::Place Messenger::find(LinkId link) {
+  for (auto& [name, site] : sites_) {
+    for (Line& line : std::views::values(site.lines)) {
+      if (line.link == link) return {&name, &line};
+    }
+  }
+  return {};
+}
+
+void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  const auto [site, line] = find(link);
+  if (line == nullptr) return;
+  line->name = peer.name;
+  line->heard = now;
+  line->channel.emplace(network_, link);
+  if (!done() && concerns(*site)) ask(*line);
+}
+
+void Messenger::on_link_down(Instant /*now*/, LinkId link) {
+  if (Line* line = find(link).line) {
+    line->channel.reset();
+    line->link = {};
+  }
+}
+
+void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram) {
+  const auto [site, line] = find(link);
+  wire::Envelope message;
+  if (line == nullptr || !line->channel ||
+      line->channel->receive(now, datagram, message) != wire::Channel::Received::kMessage) {
+    return;
+  }
+  line->heard = now;
+  const std::uint64_t least = line->report ? line->report->number() : first_request_;
+  if (done() || message.order_report().number() < least) return;
+  on_report(now, *site, *line, *message.mutable_order_report());
+}
+
+void Messenger::on_report(Instant now, const std::string& name, Line& line,
+                          wire::OrderReport& report) {
+  Site& site = sites_.at(name);
+  if (report.has_book()) (line.book = {}).merge(report.book());
+  if (report.has_history()) (line.history = {}).merge(report.history());
+  for (const Findings::Holder& holder : report.holders()) {
+    if (holder.address().empty() || site.lines.size() >= wire::kMaxRelays ||
+        site.lines.contains(holder.address()) ||
+        std::ranges::count(std::views::values(site.lines), holder.name(), &Line::name) > 0) {
+      continue;
+    }
+    dial(now, name, holder.address(), site.lines[holder.address()]);
+  }
+  if (lacks_id()) {
+    if (!report.has_id()) return;
+    *errand_.give->mutable_id() = report.id();
+    if (errand_.roll_call) errand_.roll_call = errand_.give;
+    return start_afresh(now);
+  }
+  site.first_report = std::min(site.first_report, now);
+  line.report = std::move(report);
+  const auto settled = [&](const std::string& each) { return is_settled(now, each); };
+  const std::optional<Id> sought = errand_.seeks;
+  if ((sought && (line.book.find(*sought) != nullptr || line.book.is_lifted(*sought))) ||
+      (settled(name) && std::ranges::all_of(std::views::keys(sites_), settled))) {
+    next_round_ = kNever;
+  }
+}
+
+void Messenger::on_timer(Instant now) {
+  if (now < next_round_) return;
+  next_round_ = now >= give_up_ ? kNever : now + kRoundPeriod;
+  for (auto& [name, site] : sites_) {
+    if (done() || !concerns(name)) continue;
+    for (auto& [address, line] : site.lines) {
+      // A relay that has restarted no longer knows the link.
+      if (line.link == LinkId{} || (line.channel && now - line.heard > kRedialAfter)) {
+        dial(now, name, address, line);
+      }
+      if (line.channel) ask(line);
+    }
+  }
+}
+
+void Messenger::dial(Instant now, const std::string& site, const std::string& address, Line& line) {
+  line.channel.reset();
+  network_.close(line.link);
+  line.link = network_.dial_at(site, address);
+  line.heard = now;
+}
+
+void Messenger::ask(Line& line) {
+  wire::Envelope message;
+  wire::OrderRequest& request = *message.mutable_order_request();
+  request.set_number(++requests_);
+  request.set_digest(line.book.digest());
+  if (errand_.history) request.set_history(line.history.digest());
+  if (errand_.lift) *request.mutable_lift() = *errand_.lift;
+  if (errand_.roll_call) *request.mutable_roll_call() = *errand_.roll_call;
+  if (lacks_id()) {
+    std::uint64_t audience = 0;
+    for (const std::string& site : std::views::keys(sites_)) {
+      if (concerns(site)) audience = stable_hash(site, audience);
+    }
+    request.set_audience(audience | 1);
+  } else if (errand_.give) {
+    *request.mutable_give() = *errand_.give;
+  }
+  line.channel->send(message);
+}
+
+Findings Messenger::findings_at(const std::string& name) const {
+  Findings found{.site = name};
+  std::set<std::string> answered;
+  std::size_t refusals = 0;
+  for (const Line& line : std::views::values(sites_.at(name).lines)) {
+    if (!line.report || !answered.insert(line.name).second) continue;
+    const wire::OrderReport& report = *line.report;
+    found.book.merge(line.book.message());
+    found.history.merge(line.history.message());
+    found.caught_up |= !report.catching_up();
+    found.versions.insert(found.versions.end(), report.versions().begin(), report.versions().end());
+    refusals += report.refusal().empty() ? 0 : 1;
+    for (const std::string& trouble : {report.refusal(), report.disk_trouble()}) {
+      if (!trouble.empty()) found.troubles.push_back(fmt::format("{}: {}", line.name, trouble));
+    }
+    for (const Findings::Holder& holder : report.holders()) {
+      found.relays[holder.name()] = std::max(found.relays[holder.name()], holder.state());
+    }
+    for (const Findings::Robot& robot : report.robots()) {
+      merge_robot(found.robots.try_emplace(robot.name(), robot).first->second, robot);
+    }
+  }
+  std::erase_if(found.robots, [](const auto& entry) { return entry.second.elsewhere(); });
+  for (const auto& [relay, state] : found.relays) {
+    if (state >= Findings::Holder::UNSAVED && !answered.contains(relay)) {
+      found.unreached.push_back(relay);
+    }
+  }
+  found.refused = refusals > 0 && refusals == answered.size();
+  return found;
+}
+
+std::vector<Findings> Messenger::findings() const {
+  std::vector<Findings> all;
+  for (const std::string& site : std::views::keys(sites_)) {
+    if (concerns(site)) all.push_back(findings_at(site));
+  }
+  return all;
+}
+
+bool Messenger::is_settled(Instant now, const std::string& site) const {
+  if (!concerns(site)) return true;
+  const Instant first_report = sites_.at(site).first_report;
+  if (first_report == kNever) return false;
+  const Findings found = findings_at(site);
+  const bool waited = now - first_report > kStragglersWait;
+  const bool all_heard = waited || found.unreached.empty();
+  if (found.refused || !(errand_.give || errand_.lift)) return all_heard && found.caught_up;
+  return found.durable() && (waited || found.relays_that_are(Findings::Holder::UNSAVED).empty()) &&
+         (!errand_.wait || found.all_obey());
+}
+
+}  // namespace leash::orders

@@ -1,0 +1,110 @@
+// An operator's end of the links to relays. It takes one errand at a time to every relay of every
+// site, and gathers their reports.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "orders/book.h"
+#include "wire/channel.h"
+
+namespace leash::orders {
+
+// By site, addresses to start from. A cluster with no sites is one site with no name.
+using Seeds = std::map<std::string, std::vector<std::string>>;
+
+// With neither an order nor a lift, it only reads.
+struct Errand {
+  std::optional<wire::Order> give;  // A relay gives it an id.
+  std::optional<wire::History::Entry> lift;
+  std::optional<wire::Order> roll_call;  // It hears of the robots that this is for.
+  std::optional<Id> seeks;               // A reading ends once a relay knows of this order.
+  std::string site;                      // Empty: all.
+  bool history = false;
+  bool wait = false;  // Until every robot that the order is for obeys.
+  Duration patience = 5s;
+};
+
+// What one site's relays have reported.
+struct Findings {
+  using Holder = wire::OrderReport::Holder;
+  using Robot = wire::OrderReport::Robot;
+
+  std::string site;
+  Book book;
+  History history;
+  std::map<std::string, Holder::State> relays;  // Empty if none has answered.
+  std::vector<std::string> unreached;           // Relays that only other relays hear.
+  std::vector<std::string> troubles;            // Refusals and failing disks, as sentences.
+  std::vector<std::string> versions;
+  std::map<std::string, Robot> robots;
+  bool caught_up = false;  // Some relay that answered has.
+  bool refused = false;    // By every relay that answered.
+
+  [[nodiscard]] std::vector<std::string> relays_that_are(Holder::State state) const;
+  // The order or lift is on two relays' disks, or on that of the only relay.
+  [[nodiscard]] bool durable() const;
+  [[nodiscard]] bool all_obey() const;
+};
+
+class Messenger final : public wire::Node {
+ public:
+  Messenger(const Seeds& seeds, wire::Network& network);
+
+  void begin(Instant now, Errand errand);
+  // It has succeeded, or been refused, or its patience is over.
+  [[nodiscard]] bool done() const { return next_round_ == kNever; }
+  // Its order has an id once a relay has answered.
+  [[nodiscard]] const Errand& errand() const { return errand_; }
+  // For each site of the errand.
+  [[nodiscard]] std::vector<Findings> findings() const;
+  // Lets the relays forget its links. The next errand dials again.
+  void hang_up();
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override;
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override { return next_round_; }
+
+ private:
+  struct Line {
+    std::string name;
+    LinkId link{};
+    std::optional<wire::Channel> channel;
+    Instant heard;  // Or dialled.
+    Book book;
+    History history;
+    std::optional<wire::OrderReport> report;  // The latest on this errand.
+  };
+  struct Site {
+    std::map<std::string, Line> lines;  // By address.
+    Instant first_report = kNever;
+  };
+  struct Place {
+    const std::string* site = nullptr;
+    Line* line = nullptr;
+  };
+
+  Place find(LinkId link);
+  [[nodiscard]] bool concerns(const std::string& site) const;
+  [[nodiscard]] bool lacks_id() const { return errand_.give && !errand_.give->has_id(); }
+  void start_afresh(Instant now);
+  void dial(Instant now, const std::string& site, const std::string& address, Line& line);
+  void ask(Line& line);
+  void on_report(Instant now, const std::string& name, Line& line, wire::OrderReport& report);
+  [[nodiscard]] Findings findings_at(const std::string& name) const;
+  [[nodiscard]] bool is_settled(Instant now, const std::string& site) const;
+
+  wire::Network& network_;
+  std::map<std::string, Site> sites_;
+  Errand errand_;
+  std::uint64_t requests_ = 0;
+  std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
+  Instant give_up_;
+  Instant next_round_ = kNever;
+};
+
+}  // namespace leash::orders

@@ -1,0 +1,178 @@
+#include "orders/order.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "base/random.h"
+#include "base/try.h"
+#include "guard/limits.h"
+#include "wire/network.h"
+
+namespace leash::orders {
+namespace {
+
+constexpr std::uint32_t kHundredthsOfAll = 10'000;
+constexpr int kMostCorners = 100;
+
+bool is_one_line(std::string_view text) {
+  return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
+}
+
+Position corner(const wire::Selection& robots, int index) {
+  index %= robots.area_size() / 2;
+  return {robots.area(2 * index), robots.area(2 * index + 1)};
+}
+
+// Above zero if `point` is to the left of the line from `a` to `b`.
+double side(Position a, Position b, Position point) {
+  return (double{b.x_m} - a.x_m) * (double{point.y_m} - a.y_m) -
+         (double{b.y_m} - a.y_m) * (double{point.x_m} - a.x_m);
+}
+
+bool is_between(float value, float a, float b) {
+  return std::min(a, b) <= value && value <= std::max(a, b);
+}
+
+Result<> check_area(const wire::Selection& robots) {
+  const int corners = robots.area_size() / 2;
+  if (robots.area_size() % 2 != 0 || corners < 3 || corners > kMostCorners ||
+      !std::ranges::all_of(robots.area(), [](float value) { return std::isfinite(value); })) {
+    return fail("an area is the x and y of a rectangle's 2 opposite corners, or of 3 to {} corners",
+                kMostCorners);
+  }
+  for (int i = 1; i < corners; ++i) {
+    if (side(corner(robots, 0), corner(robots, i), corner(robots, i + 1)) != 0) return {};
+  }
+  return fail("the area's corners lie on one line, so no robot could be inside it");
+}
+
+Result<> check_selection(const wire::Selection& robots) {
+  for (const std::string& pattern : robots.names()) {
+    if (pattern.empty() ||
+        !std::ranges::all_of(pattern, [](char c) { return c > ' ' && c <= '~'; })) {
+      return fail("{:?} fits no robot's name, which is ASCII with no spaces",
+                  pattern.substr(0, 200));
+    }
+  }
+  if (robots.has_hundredths() &&
+      (robots.hundredths() == 0 || robots.hundredths() > kHundredthsOfAll)) {
+    return fail("a percentage must be from 0.01 to 100");
+  }
+  if (!is_one_line(robots.site())) return fail("a site's name must be one line");
+  return robots.area().empty() ? Result<>() : check_area(robots);
+}
+
+}  // namespace
+
+std::string id_text(const wire::Order& order) {
+  return fmt::format("{:08x}-{}", order.id().series(), order.id().number());
+}
+
+Result<wire::OrderId> parse_id(std::string_view text) {
+  std::uint32_t series = 0;
+  std::uint32_t number = 0;
+  const std::string_view tail = text.substr(text.find('-') + 1);
+  std::from_chars(text.begin(), text.end(), series, 16);
+  std::from_chars(tail.begin(), tail.end(), number);
+  wire::Order order;
+  order.mutable_id()->set_series(series);
+  order.mutable_id()->set_number(number);
+  if (id_text(order) == text) return order.id();
+  return fail("{:?} is not an order's id, such as 9f04c1d2-7", text.substr(0, 100));
+}
+
+Result<> check(const wire::Signature& signature) {
+  if (signature.why().size() <= kMaxWhyBytes && is_one_line(signature.why())) return {};
+  return fail("a reason must be one line of at most {} bytes", kMaxWhyBytes);
+}
+
+Result<> check(const wire::Order& order) {
+  if (!wire::Order::Kind_IsValid(order.kind())) return fail("this release has no such order");
+  TRY(check(order.given()));
+  if (order.given().why().find_first_not_of(' ') == std::string::npos) {
+    return fail("an order needs a reason");
+  }
+  if (order.ByteSizeLong() > kMaxOrderBytes) {
+    return fail("an order may take {} bytes; use patterns for the names", kMaxOrderBytes);
+  }
+  TRY(check_selection(order.robots()));
+  if (order.kind() == wire::Order::LIMIT &&
+      (order.limit_um_s() == 0 || order.limit_um_s() >= guard::kNoSpeedLimit)) {
+    return fail("a limit must be a speed above 0 m/s; to stop robots, give a hold");
+  }
+  if (order.kind() != wire::Order::MODEL) return {};
+  if (order.version().empty() || !is_one_line(order.version() + order.fallback()) ||
+      std::max(order.version().size(), order.fallback().size()) > wire::kMaxNameBytes) {
+    return fail("a model's version must be one line of 1 to {} bytes", wire::kMaxNameBytes);
+  }
+  return {};
+}
+
+std::optional<Position> position_in(std::span<const float> state) {
+  if (state.size() < 2 || !std::isfinite(state[0]) || !std::isfinite(state[1])) return {};
+  return Position{state[0], state[1]};
+}
+
+bool selects(const wire::Order& order, const std::string& robot) {
+  const wire::Selection& robots = order.robots();
+  const auto fits = [&](const std::string& pattern) {
+    return pattern == robot || fnmatch(pattern.c_str(), robot.c_str(), 0) == 0;
+  };
+  if (!robots.names().empty() && std::ranges::none_of(robots.names(), fits)) return false;
+  return !robots.has_hundredths() ||
+         stable_hash(robot, stable_hash("percent")) % kHundredthsOfAll < robots.hundredths();
+}
+
+// By the winding number, so that a polygon which crosses itself reaches all that it encloses.
+bool reaches(const wire::Order& order, const std::optional<Position>& position) {
+  const int corners = order.robots().area_size() / 2;
+  if (corners == 0 || !position) return true;
+  int windings = 0;
+  for (int i = 0; i < corners; ++i) {
+    const Position a = corner(order.robots(), i);
+    const Position b = corner(order.robots(), i + 1);
+    const double left = side(a, b, *position);
+    if (left == 0 && is_between(position->x_m, a.x_m, b.x_m) &&
+        is_between(position->y_m, a.y_m, b.y_m)) {
+      return true;
+    }
+    if (a.y_m <= position->y_m && position->y_m < b.y_m && left > 0) ++windings;
+    if (b.y_m <= position->y_m && position->y_m < a.y_m && left < 0) --windings;
+  }
+  return windings != 0;
+}
+
+std::string_view verb_of(const wire::Order& order) {
+  if (holds(order)) return "hold";
+  if (order.kind() == wire::Order::LIMIT) return "limit";
+  return order.kind() == wire::Order::MODEL ? "model" : "clear";
+}
+
+std::string describe_action(const wire::Order& order) {
+  std::string words(verb_of(order));
+  if (order.kind() == wire::Order::LIMIT)
+    words += fmt::format(" {:g} m/s", order.limit_um_s() / 1e6);
+  if (order.kind() == wire::Order::CLEAR) words += " the base's fault";
+  if (order.kind() != wire::Order::MODEL) return words;
+  words += " " + order.version();
+  return order.fallback().empty() ? words : words + ", or else " + order.fallback();
+}
+
+std::string describe_robots(const wire::Order& order) {
+  const wire::Selection& robots = order.robots();
+  std::string which;
+  if (!robots.names().empty()) which += fmt::format(" named {}", fmt::join(robots.names(), ", "));
+  if (!robots.site().empty()) which += " at " + robots.site();
+  if (has_area(order)) which += " within";
+  for (int i = 0; i + 1 < robots.area_size(); i += 2) {
+    which += fmt::format(" ({}, {})", robots.area(i), robots.area(i + 1));
+  }
+  if (!robots.has_hundredths()) return which.empty() ? "all robots" : "robots" + which;
+  return fmt::format("{:g}% of the robots{}", robots.hundredths() / 100.0, which);
+}
+
+}  // namespace leash::orders

@@ -1,0 +1,59 @@
+// One order of an operator: its id, the robots that it is for, and its words.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "wire/orders.pb.h"
+
+namespace leash::orders {
+
+// The series, and then the number.
+enum class Id : std::uint64_t {};
+
+inline Id id_of(std::uint32_t series, std::uint32_t number) {
+  return Id{std::uint64_t{series} << 32 | number};
+}
+inline Id id_of(const wire::Order& order) {
+  return id_of(order.id().series(), order.id().number());
+}
+// Such as "9f04c1d2-7".
+std::string id_text(const wire::Order& order);
+Result<wire::OrderId> parse_id(std::string_view text);
+
+inline constexpr std::size_t kMaxWhyBytes = 500;
+inline constexpr std::size_t kMaxOrderBytes = 16 << 10;
+
+Result<> check(const wire::Signature& signature);
+// All but its id.
+Result<> check(const wire::Order& order);
+
+struct Position {
+  float x_m = 0;
+  float y_m = 0;
+};
+// From a frame's state, which begins with x and y. Absent: it is unknown.
+std::optional<Position> position_in(std::span<const float> state);
+
+// Whether it is for that robot, leaving any area aside. A site has only its own orders.
+bool selects(const wire::Order& order, const std::string& robot);
+inline bool has_area(const wire::Order& order) { return !order.robots().area().empty(); }
+// True too with no area, on its edge, and where the position is unknown.
+bool reaches(const wire::Order& order, const std::optional<Position>& position);
+// An order of a later release, which this one cannot obey, is a hold.
+inline bool holds(const wire::Order& order) {
+  return order.kind() == wire::Order::HOLD || !wire::Order::Kind_IsValid(order.kind());
+}
+
+// "hold", "limit", "model" or "clear".
+std::string_view verb_of(const wire::Order& order);
+// Such as "limit 0.3 m/s".
+std::string describe_action(const wire::Order& order);
+// Such as "5% of the robots named picker-*".
+std::string describe_robots(const wire::Order& order);
+
+}  // namespace leash::orders

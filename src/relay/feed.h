@@ -1,0 +1,34 @@
+// Keeps something at the far end of one link up to date, at a bounded cost. That end keeps saying
+// its digest, and is sent the whole for as long as it is behind.
+#pragma once
+
+#include <algorithm>
+
+#include "wire/channel.h"
+
+namespace leash::relay {
+
+class Feed {
+ public:
+  // True if it sent that.
+  bool serve(Instant now, bool behind, const wire::Envelope& whole, wire::Channel& channel) {
+    if (!behind || now < next_) return false;
+    next_ = now + gap_;
+    gap_ = std::min(2 * gap_, kPeriod);
+    channel.send(whole);
+    return true;
+  }
+  // For an urgent change. The next goes at once, and is soon repeated.
+  void hurry() {
+    next_ = Instant::min();
+    gap_ = 15ms;
+  }
+
+ private:
+  static constexpr Duration kPeriod = 450ms;
+
+  Instant next_ = Instant::min();
+  Duration gap_ = kPeriod;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,202 @@
+#include "relay/orders/marshal.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::relay {
+namespace {
+
+using Answering = wire::OrderReport::Robot;
+
+// After that, only a heartbeat that is behind brings the book again.
+constexpr Duration kRepeatsFor = 1s;
+constexpr Duration kCountPeriod = 1s;
+constexpr Duration kTimeToObey = 2s;
+constexpr Duration kMissedFor = 10min;
+// A plan that left just before a hold has begun to drive by then, or never will.
+constexpr Duration kLastPlanStarts = 500ms;
+
+bool is_bound(const RobotLink& robot, const wire::Order& order) {
+  return robot.orders.slowing || orders::reaches(order, robot.orders.position);
+}
+
+}  // namespace
+
+void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat) {
+  const bool overtaken = robot.last().boot() != 0 && beat.sent_us() < robot.last().sent_us();
+  if (overtaken) return;
+  // A robot that has no position sends zeros.
+  const float pose[] = {beat.telemetry().x_m(), beat.telemetry().y_m(), beat.telemetry().yaw_rad()};
+  if (std::ranges::count(pose, 0) < 3) robot.orders.position = orders::position_in(pose);
+  if (beat.epoch() == 0) robot.orders.position.reset();
+  if (beat.has_orders()) on_mark(now, robot, beat.orders());
+  review(robot);
+}
+
+// Only a robot of 0.4.0 cannot tell for itself that it has entered an area.
+void Marshal::on_frame(RobotLink& robot, const wire::Frame& frame) {
+  if (robot.orders.speaks || !robot.orders.held_in_areas) return;
+  wire::Observation seen;
+  if (!seen.ParseFromString(frame.observation())) seen.Clear();
+  robot.orders.position =
+      orders::position_in({seen.state().data(), static_cast<std::size_t>(seen.state_size())});
+  review(robot);
+}
+
+void Marshal::on_news(Instant now, RobotLink& robot, const wire::OrderNews& news) {
+  replica_.on_news(now, robot.orders, news);
+  follow(now);
+  on_mark(now, robot, news.mark());
+  review(robot);
+}
+
+void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark) {
+  robot.orders.says_held = mark.held();
+  robot.orders.slowing = mark.slowing();
+  robot.orders.fault = mark.fault();
+  replica_.on_mark(now, robot.orders, mark, false);
+  replica_.serve(now, robot.orders, robot.channel);
+}
+
+void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
+  if (!offer.has_orders()) return;
+  replica_.on_mark(now, server.orders, offer.orders(), true);
+  replica_.serve(now, server.orders, server.channel);
+}
+
+void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& news) {
+  replica_.on_news(now, server.orders, news);
+  replica_.on_mark(now, server.orders, news.mark(), true);
+  follow(now);
+}
+
+void Marshal::review(RobotLink& robot) const {
+  RobotOrders& own = robot.orders;
+  const auto is_for_it = [&](const wire::Order& order) {
+    return orders::selects(order, robot.name);
+  };
+  if (std::exchange(own.reviewed, replica_.version()) != replica_.version()) {
+    own.needs = 0;
+    own.held_anywhere = own.held_in_areas = false;
+    for (const wire::Order& order : replica_.book().orders()) {
+      if (!is_for_it(order)) continue;
+      own.needs = std::max(own.needs, replica_.arrival(orders::id_of(order)).version);
+      if (orders::holds(order))
+        (orders::has_area(order) ? own.held_in_areas : own.held_anywhere) = true;
+    }
+  }
+  const auto holds_it_there = [&](const wire::Order& order) {
+    return orders::holds(order) && orders::reaches(order, own.position) && is_for_it(order);
+  };
+  own.held = own.held_anywhere || own.says_held ||
+             (!own.speaks && own.held_in_areas &&
+              std::ranges::any_of(replica_.book().orders(), holds_it_there));
+  own.withheld = own.held || !replica_.steers() || (own.speaks && own.has < own.needs);
+}
+
+void Marshal::follow(Instant now) {
+  const auto was = std::exchange(followed_, {replica_.version(), replica_.steers()});
+  if (was == followed_) return;
+  for (RobotLink& robot : fleet_.robots()) review(robot);
+  if (was.first == followed_.first) return;
+  repeats_until_ = now + kRepeatsFor;
+  serve_all(now, true);
+}
+
+void Marshal::serve_all(Instant now, bool hurry) {
+  const auto serve = [&](auto& link) {
+    if (hurry) link.orders.feed.hurry();
+    replica_.serve(now, link.orders, link.channel);
+  };
+  std::ranges::for_each(fleet_.robots(), serve);
+  std::ranges::for_each(pool_.servers(), serve);
+}
+
+void Marshal::maintain(Instant now) {
+  replica_.maintain(now);
+  follow(now);
+  if (now < repeats_until_) serve_all(now, false);
+  if (now < next_count_) return;
+  next_count_ = now + kCountPeriod;
+  for (const RobotLink& robot : fleet_.robots()) {
+    if (now - robot.heard() > kCountPeriod) last_heard_[robot.name] = robot.heard();
+  }
+  for (const RobotView& robot : fleet_.cut_off()) last_heard_[robot.name] = robot.heard;
+  std::erase_if(last_heard_, [&](const auto& entry) { return now - entry.second > kMissedFor; });
+}
+
+Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& order) const {
+  const orders::Id id = orders::id_of(order);
+  if (replica_.book().find(id) == nullptr) return Answering::UNHEARD;
+  const Replica::Arrival arrival = replica_.arrival(id);
+  const RobotOrders& own = robot.orders;
+  if (own.speaks) {
+    if (own.has < arrival.version) return Answering::UNHEARD;
+    const bool restrains = orders::holds(order) || order.kind() == wire::Order::LIMIT;
+    return restrains && own.slowing ? Answering::SLOWING : Answering::OBEYS;
+  }
+  if (!orders::holds(order)) return Answering::TOO_OLD;
+  if (!robot.attached() || robot.heard() - kLastPlanStarts < arrival.at) return Answering::UNHEARD;
+  const wire::Motion motion = robot.last().motion();
+  return motion == wire::DRIVING || motion == wire::BRAKING ? Answering::SLOWING : Answering::OBEYS;
+}
+
+void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const {
+  Answering unlisted;
+  const auto add = [&](const std::string& name, Instant heard) -> Answering& {
+    Answering& entry = orders::selects(order, name) ? *report.add_robots() : unlisted;
+    entry.set_name(name);
+    entry.set_silent_ms((now - heard) / 1ms);
+    return entry;
+  };
+  for (const RobotLink& robot : fleet_.robots()) {
+    if (robot.last().has_sign_off()) continue;
+    Answering& entry = add(robot.name, robot.heard());
+    entry.set_state(state_of(robot, order));
+    entry.set_fault(robot.orders.fault);
+    // One that has not been heard may have driven anywhere.
+    const bool is_heard = !order.has_id() || entry.state() != Answering::UNHEARD;
+    entry.set_elsewhere(is_heard && !is_bound(robot, order));
+  }
+  for (const SignedOff& gone : fleet_.signed_off()) {
+    add(gone.robot.name, gone.robot.heard).set_elsewhere(true);
+  }
+  for (const auto& [name, heard] : last_heard_) {
+    if (fleet_.find(name) == nullptr) add(name, heard);
+  }
+}
+
+void Marshal::describe(Instant now, View& view) const {
+  OrdersView& shown = view.orders;
+  shown.disk_trouble = replica_.disk_trouble();
+  shown.catching_up = !replica_.steers();
+  if (shown.catching_up) {
+    for (const wire::OrderReport::Holder& relay : replica_.holders(now, 0)) {
+      if (relay.state() == wire::OrderReport::Holder::UNHEARD)
+        shown.awaited.push_back(relay.name());
+    }
+  }
+  shown.in_force.assign(replica_.book().orders().begin(), replica_.book().orders().end());
+  if (shown.in_force.empty()) return;
+  for (RobotView& seen : view.robots) {
+    const RobotLink* robot = fleet_.find(seen.name);
+    if (robot == nullptr || robot->orders.needs == 0) continue;
+    for (const wire::Order& order : shown.in_force) {
+      if (!orders::selects(order, seen.name) || !is_bound(*robot, order)) continue;
+      const Instant arrived = replica_.arrival(orders::id_of(order)).at;
+      if (state_of(*robot, order) == Answering::OBEYS) {
+        seen.obeys.push_back(orders::id_text(order));
+      } else if (now - arrived > kTimeToObey) {
+        seen.disobeys.push_back(orders::id_text(order));
+      }
+      if (!orders::holds(order) || !robot->orders.held) continue;
+      seen.held_by = orders::id_text(order);
+      // A robot of 0.4.0 only knows that no plans come.
+      if (seen.motion != wire::WAITING) continue;
+      seen.motion = wire::PARKED;
+      seen.held = now - arrived;
+    }
+  }
+}
+
+}  // namespace leash::relay

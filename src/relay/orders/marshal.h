@@ -1,0 +1,50 @@
+// Takes the orders to a relay's robots and servers, and keeps plans from each robot that is held
+// or has yet to hear.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <unordered_map>
+
+#include "relay/orders/replica.h"
+#include "relay/robots/fleet.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+class Marshal {
+ public:
+  Marshal(Replica& replica, Fleet& fleet, Pool& pool)
+      : replica_(replica), fleet_(fleet), pool_(pool) {}
+
+  // These two come before the RobotLink sees the message.
+  void on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat);
+  void on_frame(RobotLink& robot, const wire::Frame& frame);
+  void on_news(Instant now, RobotLink& robot, const wire::OrderNews& news);
+  void on_offer(Instant now, ServerLink& server, const wire::Offer& offer);
+  void on_news(Instant now, ServerLink& server, const wire::OrderNews& news);
+  // After anything that may have changed the Replica.
+  void follow(Instant now);
+  void maintain(Instant now);
+
+  // Adds the robots that the order is for. It need not have been given.
+  void call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const;
+  void describe(Instant now, View& view) const;
+
+ private:
+  void on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark);
+  void review(RobotLink& robot) const;
+  void serve_all(Instant now, bool hurry);
+  [[nodiscard]] wire::OrderReport::Robot::State state_of(const RobotLink& robot,
+                                                         const wire::Order& order) const;
+
+  Replica& replica_;
+  Fleet& fleet_;
+  Pool& pool_;
+  std::pair<BookVersion, bool> followed_;  // With whether the relay steers.
+  Instant repeats_until_ = Instant::min();
+  Instant next_count_ = Instant::min();
+  std::unordered_map<std::string, Instant> last_heard_;  // It outlasts links.
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,135 @@
+#include "relay/peers/operator_handler.h"
+
+#include <algorithm>
+
+#include "base/try.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr std::size_t kMostCallers = 256;
+constexpr std::size_t kMostAudiences = 1024;
+// Each robot is sent all orders in force. Some room is left for holds alone.
+constexpr std::size_t kMostBytesInForce = 48 << 10;
+constexpr std::size_t kMostBytesWithHolds = 64 << 10;
+
+}  // namespace
+
+void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  if (callers_.size() == kMostCallers) return network_.close(link);
+  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, now});
+}
+
+wire::Channel* OperatorHandler::channel(LinkId link) {
+  const auto found = callers_.find(link);
+  return found == callers_.end() ? nullptr : &found->second.channel;
+}
+
+void OperatorHandler::sweep(Instant now) {
+  std::erase_if(callers_, [&](const auto& entry) {
+    const bool silent = entry.second.heard < now - kForgetPeerAfter;
+    if (silent) network_.close(entry.first);
+    return silent;
+  });
+}
+
+bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope& message) {
+  if (!message.has_order_request()) return false;
+  const wire::OrderRequest& request = message.order_request();
+  Caller& caller = callers_.at(link);
+  caller.heard = request.done() ? Instant::min() : now;
+  if (request.number() <= caller.number) return true;
+  caller.number = request.number();
+
+  wire::Envelope answer;
+  wire::OrderReport& report = *answer.mutable_order_report();
+  report.set_number(request.number());
+  if (request.audience() != 0) *report.mutable_id() = reserve(caller, request.audience());
+  const Result<> applied = apply(now, caller, request);
+  if (!applied) report.set_refusal(applied.error().message);
+
+  const Replica& replica = parts_.replica;
+  if (request.digest() != replica.book().digest())
+    *report.mutable_book() = replica.book().message();
+  if (request.has_history() && request.history() != replica.history().digest()) {
+    *report.mutable_history() = replica.history().message();
+  }
+  for (auto& holder : replica.holders(now, applied ? caller.version : UINT64_MAX)) {
+    *report.add_holders() = std::move(holder);
+  }
+  report.set_disk_trouble(replica.disk_trouble());
+  report.set_catching_up(!replica.steers());
+  for (const ServerLink& server : parts_.pool.servers()) {
+    if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
+      report.add_versions(server.model_version());
+    }
+  }
+  if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
+  caller.channel.send(answer);
+  return true;
+}
+
+wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
+  const orders::Book& book = parts_.replica.book();
+  const auto is_used = [&](const wire::OrderId& id) {
+    const orders::Id whole = orders::id_of(id.series(), id.number());
+    return book.find(whole) != nullptr || book.is_lifted(whole);
+  };
+  std::optional<Reserved>& own = caller.reserved;
+  while (!own || own->audience != audience || is_used(own->id)) {
+    const auto spare = std::ranges::find(unused_, audience, &Reserved::audience);
+    if (spare != unused_.end()) {
+      own = *spare;
+      unused_.erase(spare);
+      continue;
+    }
+    if (last_ids_.size() > kMostAudiences) last_ids_.clear();
+    wire::OrderId& last = last_ids_[audience];
+    if (last.number() == 0) last.set_series(static_cast<std::uint32_t>(random_()));
+    last.set_number(last.number() + 1);
+    own = {audience, last};
+  }
+  return own->id;
+}
+
+Result<> OperatorHandler::check_order(const wire::Order& order) const {
+  TRY(orders::check(order));
+  const orders::Book& book = parts_.replica.book();
+  if (book.find(orders::id_of(order)) != nullptr) return {};
+  if (book.is_lifted(orders::id_of(order))) return fail("that order has been lifted");
+  std::size_t bytes = order.ByteSizeLong();
+  for (const wire::Order& other : book.orders()) bytes += other.ByteSizeLong();
+  if (bytes <= (orders::holds(order) ? kMostBytesWithHolds : kMostBytesInForce)) return {};
+  return fail("{} orders are in force, which leaves no room; lift some", book.orders().size());
+}
+
+Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRequest& request) {
+  if (!request.has_give() && !request.has_lift()) return {};
+  const bool gives = request.has_give();
+  std::string change =
+      gives ? request.give().SerializeAsString() : request.lift().SerializeAsString();
+  if (change == caller.change) return {};
+  const wire::Signature& signature = gives ? request.give().given() : request.lift().lifted();
+  if (signature.by() != caller.name) return fail("this key signs only as {}", caller.name);
+  if (gives) {
+    const auto own = std::exchange(caller.reserved, std::nullopt);
+    if (own && own->id.series() != request.give().id().series() &&
+        unused_.size() < kMostAudiences) {
+      unused_.push_back(*own);
+    }
+    TRY(check_order(request.give()));
+    parts_.replica.give(now, request.give());
+  } else {
+    TRY(orders::check(signature));
+    if (change.size() > 2 * orders::kMaxOrderBytes) return fail("the lift is too large");
+    // It may have been restored with a keyring from before this operator's key was revoked.
+    if (!parts_.replica.steers()) return fail("it lifts nothing until it has caught up");
+    parts_.replica.lift(now, request.lift());
+  }
+  parts_.marshal.follow(now);
+  caller.change = std::move(change);
+  caller.version = parts_.replica.version();
+  return {};
+}
+
+}  // namespace leash::relay

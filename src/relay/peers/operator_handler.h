@@ -1,0 +1,51 @@
+// What a relay does with operators' requests.
+#pragma once
+
+#include <map>
+
+#include "relay/peers/parts.h"
+
+namespace leash::relay {
+
+class OperatorHandler {
+ public:
+  OperatorHandler(Parts& parts, wire::Network& network, std::uint64_t seed)
+      : parts_(parts), network_(network), random_(stable_hash("orders", seed)) {}
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
+  void on_link_down(LinkId link) { callers_.erase(link); }
+  [[nodiscard]] wire::Channel* channel(LinkId link);
+  // False if it is no message of an operator.
+  bool on_message(Instant now, LinkId link, const wire::Envelope& message);
+  void sweep(Instant now);
+
+ private:
+  // An id that is kept for one link's next order.
+  struct Reserved {
+    std::uint64_t audience = 0;
+    wire::OrderId id;
+  };
+  struct Caller {
+    wire::Channel channel;
+    std::string name;
+    Instant heard;
+    std::uint64_t number = 0;
+    std::optional<Reserved> reserved;
+    std::string change;       // Its last order or lift.
+    BookVersion version = 0;  // One that has that change.
+  };
+
+  wire::OrderId reserve(Caller& caller, std::uint64_t audience);
+  Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
+  [[nodiscard]] Result<> check_order(const wire::Order& order) const;
+
+  Parts& parts_;
+  wire::Network& network_;
+  Random random_;
+  std::map<LinkId, Caller> callers_;
+  std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
+  // Their callers took another relay's. Each would otherwise leave a gap in its series for good.
+  std::vector<Reserved> unused_;
+};
+
+}  // namespace leash::relay

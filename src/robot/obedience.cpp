@@ -1,0 +1,137 @@
+#include "robot/obedience.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/random.h"
+
+namespace leash::robot {
+namespace {
+
+std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
+  const bool limits = order.kind() == wire::Order::LIMIT;
+  if (!limits && !orders::holds(order)) return {};
+  const std::string about =
+      fmt::format("{} by {}: {}", orders::id_text(order), order.given().by(), order.given().why());
+  const auto um_s = std::min<std::uint32_t>(limits ? order.limit_um_s() : 0, guard::kNoSpeedLimit);
+  return orders::Restraint{
+      {orders::Source::kOperator, limits ? orders::Effect::kLimit : orders::Effect::kHold, about},
+      {.um_s = static_cast<std::int32_t>(um_s), .about = about}};
+}
+
+// Each fault gets a new id, so an order that names this number can clear no later one.
+std::uint64_t fault_in(const orders::Set& set) {
+  std::uint64_t fault = 0;
+  for (const orders::Restraint& one : set.all()) {
+    if (one.key.source == orders::Source::kBase) fault = stable_hash(one.id, fault) | 1;
+  }
+  return fault;
+}
+
+}  // namespace
+
+Obedience::Obedience(ObedienceOptions options, Pilot& pilot, std::function<void(Instant)> on_pin)
+    : options_(std::move(options)), pilot_(pilot), on_pin_(std::move(on_pin)) {}
+
+void Obedience::on_news(Instant now, const wire::OrderNews& news, wire::Channel& relay) {
+  const std::uint64_t digest = carrier_.book({}).digest();
+  wire::Envelope answer;
+  *answer.mutable_order_news() = carrier_.take({}, news);
+  if (carrier_.book({}).digest() != digest) select(now);
+  fill(*answer.mutable_order_news()->mutable_mark());
+  relay.send(answer);
+}
+
+void Obedience::on_frame(Instant now, std::span<const float> state) {
+  position_ = orders::position_in(state);
+  review(now);
+}
+
+void Obedience::on_report(const guard::Report& report, bool base_has_fault) {
+  last_tick_ = report;
+  if (base_has_fault || fault_ != 0) {
+    options_.restrain([this](const orders::Set& set) { fault_ = fault_in(set); });
+  }
+}
+
+void Obedience::select(Instant now) {
+  selected_.clear();
+  for (const wire::Order& order : carrier_.book({}).orders()) {
+    if (orders::selects(order, pilot_.settings().robot)) selected_.push_back(order);
+  }
+  review(now);
+}
+
+void Obedience::review(Instant now) {
+  const auto id = [](const wire::Order& order) { return orders::id_of(order); };
+  auto here = std::views::filter(
+      selected_, [this](const wire::Order& order) { return orders::reaches(order, position_); });
+  if (std::ranges::equal(here, binding_, {}, id, id)) return;
+  binding_.assign(here.begin(), here.end());
+  options_.restrain([this](orders::Set& set) { restrain(set); });
+
+  log::Orders record;
+  const wire::Order* model = nullptr;
+  for (const wire::Order& order : binding_) {
+    log::Orders::Order& entry = *record.add_orders();
+    entry.set_id(orders::id_text(order));
+    entry.set_what(orders::describe_action(order));
+    entry.set_by(order.given().by());
+    entry.set_why(order.given().why());
+    if (order.kind() != wire::Order::MODEL) continue;
+    if (model == nullptr || order.rank() >= model->rank()) model = &order;
+  }
+  pilot_.note_orders(now, std::move(record));
+  const auto pin = model ? std::optional(Pin{model->version(), model->fallback()}) : std::nullopt;
+  if (std::exchange(pin_, pin) != pin) on_pin_(now);
+}
+
+void Obedience::restrain(orders::Set& set) {
+  strictest_ = {};
+  std::vector<orders::Key> standing;
+  bool clears = false;
+  for (const wire::Order& order : binding_) {
+    clears |=
+        order.kind() == wire::Order::CLEAR && std::ranges::count(order.faults(), fault_in(set)) > 0;
+    if (const auto restraint = restraint_of(order)) {
+      set.keep(standing.emplace_back(restraint->key), true, restraint->terms);
+      strictest_.add(*restraint);
+    }
+  }
+  for (const orders::Restraint& one : std::vector(set.all())) {
+    const bool ended =
+        one.key.source == orders::Source::kOperator && std::ranges::count(standing, one.key) == 0;
+    if (ended || (clears && one.key.source == orders::Source::kBase)) set.withdraw(one.key);
+  }
+  fault_ = fault_in(set);
+}
+
+// Until a tick that knew of the restraints has kept to them.
+bool Obedience::is_slowing() const {
+  if (strictest_ == orders::Strictest{}) return false;
+  if (!last_tick_.command) return true;
+  const Velocity velocity = last_tick_.command->velocity;
+  if (strictest_.held) return !last_tick_.local_stop || velocity != Velocity{};
+  return std::max<std::int64_t>(last_tick_.speed_limit_um_s, magnitude(velocity.linear_um_s)) >
+         strictest_.limit_um_s;
+}
+
+void Obedience::fill(wire::OrderMark& mark) const {
+  carrier_.fill({}, mark);
+  mark.set_held(strictest_.held);
+  mark.set_slowing(is_slowing());
+  mark.set_fault(fault_);
+}
+
+void Obedience::tell(wire::Channel& relay) {
+  const std::tuple news(strictest_.held, is_slowing(), fault_);
+  if (std::exchange(told_, news) == news) return;
+  wire::Envelope message;
+  fill(*message.mutable_order_news()->mutable_mark());
+  relay.send(message);
+}
+
+}  // namespace leash::robot

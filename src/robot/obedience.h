@@ -1,0 +1,61 @@
+// A robot's part in operators' orders: it keeps them, works out which bind it where it is, and
+// puts those into effect and into the log.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "orders/carrier.h"
+#include "orders/set.h"
+#include "robot/pilot.h"
+#include "wire/channel.h"
+
+namespace leash::robot {
+
+struct ObedienceOptions {
+  orders::Store store;
+  // Lets it change the robot's restraints, which are in force on its return.
+  std::function<void(const std::function<void(orders::Set&)>&)> restrain;
+};
+
+class Obedience {
+ public:
+  // `on_pin` is called when pin() has changed.
+  Obedience(ObedienceOptions options, Pilot& pilot, std::function<void(Instant)> on_pin);
+
+  // Puts the saved orders into effect.
+  void begin(Instant now) { select(now); }
+  void on_news(Instant now, const wire::OrderNews& news, wire::Channel& relay);
+  void on_frame(Instant now, std::span<const float> state);
+  void on_report(const guard::Report& report, bool base_has_fault);
+  // Tells the relay of a change that its next heartbeat would be late with.
+  void tell(wire::Channel& relay);
+  void fill(wire::OrderMark& mark) const;
+
+  // It takes the place of the robot's own.
+  [[nodiscard]] const std::optional<Pin>& pin() const { return pin_; }
+
+ private:
+  void select(Instant now);
+  void review(Instant now);
+  void restrain(orders::Set& set);
+  [[nodiscard]] bool is_slowing() const;
+
+  ObedienceOptions options_;
+  Pilot& pilot_;
+  std::function<void(Instant)> on_pin_;
+  orders::Carrier carrier_{options_.store};
+  std::optional<orders::Position> position_;
+  std::vector<wire::Order> selected_;  // For this robot, somewhere.
+  std::vector<wire::Order> binding_;   // Here.
+  orders::Strictest strictest_;
+  std::optional<Pin> pin_;
+  std::uint64_t fault_ = 0;
+  guard::Report last_tick_;
+  std::tuple<bool, bool, std::uint64_t> told_;
+};
+
+}  // namespace leash::robot
