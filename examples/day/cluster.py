@@ -1,10 +1,8 @@
 """Starts a cluster on this machine, from keys and config files as a deployment has them."""
 
-import queue
 import random
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 MODEL = """
@@ -32,7 +30,6 @@ url = "{url}"
 ROBOT = """
 key = "{name}.key"
 relays = {relays}
-model_version = "nav-1"
 priority = 1  # Its key allows 8, for a task that is rushed.
 hardware = "pretend"
 [limits]
@@ -51,7 +48,6 @@ class Cluster:
     def __init__(self, leash: str, folder: Path) -> None:
         self.leash, self.folder = leash, folder
         self.nodes: dict[str, Process] = {}
-        self.heard: queue.Queue[list[str]] = queue.Queue()  # A robot's name, then its words.
         host = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}.1"
         self.relays = [f"{host}:7300", f"{host}:7302"]
         self.run("keys", "init", "keyring.toml")
@@ -69,7 +65,7 @@ class Cluster:
         with open(self.folder / f"{name}.txt", "a") as messages:
             self.nodes[name] = subprocess.Popen(
                 [*command, f"{name}.toml"], cwd=self.folder, text=True, bufsize=1,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=messages)
+                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=messages)
         return self.nodes[name]
 
     def add_relays(self) -> None:
@@ -90,23 +86,14 @@ class Cluster:
 
     def start_robot(self, name: str) -> None:
         program = Path(__file__).resolve().with_name("robot.py")
-        robot = self.start(name, [sys.executable, str(program)], ROBOT)
+        self.start(name, [sys.executable, str(program)], ROBOT)
 
-        def listen() -> None:
-            for line in robot.stdout or []:
-                self.heard.put([name, *line.split()])
-        threading.Thread(target=listen, daemon=True).start()
-
-    def tell(self, robot: str, order: str) -> None:
-        print(order, file=self.nodes[robot].stdin)
+    def add_operator(self, name: str) -> Path:
+        self.run("keys", "issue", "keyring.toml", name, "--role", "operator")
+        return self.folder / f"{name}.key"
 
     def stop(self, name: str) -> None:
-        """A robot ends when its orders do, and any other node drains on SIGTERM."""
         node = self.nodes.pop(name)
-        assert node.stdin
-        node.stdin.close()
-        if name.startswith("picker"):
-            node.wait()
         node.terminate()
         if node.wait() != 0:
             raise RuntimeError(f"{name} failed:\n{(self.folder / f'{name}.txt').read_text()}")
@@ -116,6 +103,6 @@ class Cluster:
         node.kill()
         node.wait()
 
-    def status(self) -> str:
-        return subprocess.run([self.leash, "status", *self.relays], text=True,
+    def status(self, *flags: str) -> str:
+        return subprocess.run([self.leash, "status", *self.relays, *flags], text=True,
                               stdout=subprocess.PIPE).stdout

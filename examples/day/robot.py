@@ -1,17 +1,10 @@
-"""A pretend robot that works for a dispatcher. It takes orders on standard input, one to a line,
-and tells what happens on standard output. It starts with `boot ID`, and signs off when orders end.
+"""A pretend picker, which works through its pick list until SIGTERM.
 
-  go NAME X Y               after the tasks that it has, drive there   -> done NAME VERSION
-  urgent NAME X Y           the same, but before them
-  cancel NAME                                                          -> cancelled NAME
-  rush NAME PRIORITY        give that task more of a short pool
-  hold, release             give way in traffic, and go on
-  zone FROM_X TO_X SPEED    keep to this speed between those lines     -> zone FASTEST
-  model VERSION [FALLBACK]  let this version plan                      -> version VERSION
-  report                                                               -> report STATE SPEED TASKS
+It has no link to the control room but Leash's own. It notes each finished task in a file, so that
+after a crash it can go on where it was.
 """
 
-import math
+import signal
 import sys
 import threading
 import time
@@ -22,103 +15,64 @@ import leash
 sys.path.append(str(Path(__file__).parent.parent / "robot"))
 from pretend import Wheels, take_picture  # noqa: E402
 
-ZONE_MARGIN_M = 0.5  # It looks only 15 times a second, and needs room to brake.
-
-
-def say(*words: object) -> None:
-    print(*words, flush=True)
+PICKERS = [f"picker-{number}" for number in range(10)]
+RUSHED, IN_THE_AISLE, CANARY, DIVERTED, GIVING_WAY, CRASHING = PICKERS[:6]
+MORNING = {"shelf": "x=1.5 y=0", "aisle": "x=3 y=0", "dock": "x=4 y=1"}
+AFTERNOON = {CANARY: {"depot": "x=900 y=1"},
+             DIVERTED: {"bin": "x=7 y=1", "bay": "x=7 y=4", "gate": "x=8 y=1", "yard": "x=900 y=0"},
+             CRASHING: {"annex": "x=900 y=2", "home": "x=0 y=0"}}
+GIVES_WAY_FOR_S = 12
 
 
 class Picker:
-    def __init__(self, robot: leash.Robot, wheels: Wheels) -> None:
-        self.robot, self.wheels = robot, wheels
-        self.lock = threading.Lock()
-        self.names: dict[int, str] = {}  # Of its open tasks.
-        self.version = ""
-        self.zone: list[float] = []
-        self.speed = 0.0
-        self.fastest = 0.0  # Since it entered the zone.
-        robot.on_answer(self.hear)
-        robot.on_task_end(self.hear_of_end)
+    def __init__(self, name: str, robot: leash.Robot, wheels: Wheels) -> None:
+        self.name, self.robot, self.wheels = name, robot, wheels
+        self.state = wheels.odometry()
+        self.surprised = False
+        self.ended = Path(f"{name}.ended")
+        restarted = self.ended.exists()
+        self.ended.touch()
+        robot.on_task_end(self.note_end)
+        for task, place in (MORNING | AFTERNOON.get(name, {})).items():
+            if task not in self.ended.read_text().split():
+                robot.queue_task(f"drive to {place}", name=task, priority=8 * (name == RUSHED))
+        if restarted:
+            print(f"{name} takes up {len(robot.tasks())} lost tasks again", file=sys.stderr)
 
-    def obey(self, line: str) -> None:
-        robot = self.robot
-        with self.lock:
-            ids = {name: task for task, name in self.names.items()}
-            match line.split():
-                case ["go" | "urgent" as verb, name, x, y]:
-                    give = robot.queue_task if verb == "go" else robot.insert_task
-                    self.names[give(f"drive to x={x} y={y}")] = name
-                case ["cancel", name] if name in ids:
-                    robot.cancel_task(ids[name])
-                case ["rush", name, priority] if name in ids:
-                    robot.set_priority(ids[name], float(priority))
-                case ["hold" | "release" as verb]:
-                    robot.set_hold(verb == "hold")
-                case ["zone", from_x, to_x, speed]:
-                    self.zone = [float(from_x), float(to_x), float(speed)]
-                case ["model", *versions] if 1 <= len(versions) <= 2:
-                    robot.set_model(*versions)
-                case ["report"]:
-                    say("report", robot.state().name.lower(), self.speed,
-                        *(self.names[task.id] for task in robot.tasks()))
-                case _:
-                    print(f"cannot obey: {line.strip()}", file=sys.stderr)
-
-    def hear(self, answer: leash.Answer) -> None:
-        with self.lock:
-            if self.version != answer.model_version:
-                self.version = answer.model_version
-                say("version", self.version)
-            if answer.done:
-                say("done", self.names.pop(answer.task), self.version)
-
-    def hear_of_end(self, end: leash.TaskStatus) -> None:
-        if end.state != leash.TaskState.DONE:
-            with self.lock:
-                say(end.state.name.lower(), self.names.pop(end.id))
+    def note_end(self, end: leash.TaskStatus) -> None:
+        with self.ended.open("a") as ended:
+            print(end.name, end.state.name, file=ended)
 
     def follow_wheels(self) -> None:
         """Also while the robot closes, which may have to see them stop before it signs off."""
         while True:
-            with self.lock:
-                self.robot.add_odometry(leash.now(), *self.wheels.odometry()[3:])
-            time.sleep(1 / 15)
+            self.state = self.wheels.odometry()
+            self.robot.add_odometry(leash.now(), *self.state[3:])
+            time.sleep(1 / 50)
 
     def look(self) -> None:
-        captured = leash.now()
-        with self.lock:
-            x, _, _, v, _ = state = self.wheels.odometry()
-        self.robot.add_frame(captured, take_picture(), state)
-        with self.lock:
-            self.speed = abs(v)
-            if self.zone:
-                self.mind_zone(x, *self.zone)
-
-    def mind_zone(self, x: float, from_x: float, to_x: float, limit: float) -> None:
-        near = from_x - ZONE_MARGIN_M < x < to_x + ZONE_MARGIN_M
-        self.robot.set_speed_limit(limit if near else math.inf)
-        if from_x < x < to_x:
-            self.fastest = max(self.fastest, self.speed)
-        elif self.fastest > 0:
-            say("zone", self.fastest)
-            self.fastest = 0
+        robot = self.robot
+        robot.add_frame(leash.now(), take_picture(), self.state)
+        if self.surprised or robot.state() != leash.State.DRIVING:
+            return
+        if self.name == GIVING_WAY:
+            self.surprised = True
+            robot.set_hold(True)
+            threading.Timer(GIVES_WAY_FOR_S, robot.set_hold, [False]).start()
+        if self.name == DIVERTED and self.state[0] > 4.5 and self.state[3] > 0.3:
+            self.surprised = True
+            robot.insert_task("drive to x=6 y=2", name="spill")
+            robot.cancel_task(robot.find_task("bay"))
 
 
 def main(config: str) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     wheels = Wheels()
     with leash.Robot(config, leash.descriptor_base(wheels.port, obeys_deadlines=True)) as robot:
-        picker = Picker(robot, wheels)
-        say("boot", robot.boot())
-
-        def take_orders() -> None:
-            for line in sys.stdin:
-                picker.obey(line)
-        orders = threading.Thread(target=take_orders, daemon=True)
-        orders.start()
+        picker = Picker(Path(config).stem, robot, wheels)
         threading.Thread(target=picker.follow_wheels, daemon=True).start()
         shutter = time.monotonic()
-        while orders.is_alive():
+        while True:
             picker.look()
             shutter += 1 / 15
             time.sleep(max(0, shutter - time.monotonic()))

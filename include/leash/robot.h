@@ -116,6 +116,8 @@ struct Task {
   std::string goal_image{};  // NOLINT(readability-redundant-member-init): {"text"} is enough.
   // Its weight when servers are short, up to that of the robot's key. 0: the config's `priority`.
   double priority = 0;
+  // Your own id for it, of up to 128 bytes. Its status, its answers and the log then have that.
+  std::string name{};  // NOLINT(readability-redundant-member-init)
 };
 
 // What the model said with a plan that the robot admitted.
@@ -126,6 +128,13 @@ struct Answer {
   std::map<std::string, double> values;  // The model's named outputs.
   // Its `done` was 0.5 or more, which has ended the task. True once for a task at most.
   bool done = false;
+  std::string task_name{};  // NOLINT(readability-redundant-member-init): as in Task.
+};
+
+// Why a robot is halted or held.
+struct Halt {
+  std::string code;  // Such as "camera_silent". docs/robots.md lists them, and none ever changes.
+  std::string sentence;
 };
 
 // Any thread may call it. Only the constructor, the destructor and reload_key() wait for a disk.
@@ -138,8 +147,8 @@ class Robot {
     kWaiting,  // It is at rest for want of a plan.
     kDriving,
     kBraking,
-    kHalted,  // A local stop, its camera, its disk or its base. A notice says which.
-    kHeld,    // By set_hold(), with no fault.
+    kHalted,  // A local stop, its camera, its disk or its base. halt() says which.
+    kHeld,    // By set_hold() or an operator, with no fault.
   };
 
   // Gets a sentence for the operator, on a thread of its own. While it waits, the robot drives on,
@@ -182,6 +191,9 @@ class Robot {
   void finish_task(TaskId task);
   // As Task::priority, for the current task or a queued one.
   void set_priority(TaskId task, double priority);
+  // The first open task with that name, or else the last that ended. If there is none, an id that
+  // names no task.
+  [[nodiscard]] TaskId find_task(const std::string& name) const;
   // These two show every call that has returned, so a refusal shows at once.
   [[nodiscard]] TaskStatus task_status(TaskId task) const;
   [[nodiscard]] std::vector<OpenTask> tasks() const;  // The current one first.
@@ -223,6 +235,8 @@ class Robot {
   void clear_fault() noexcept;
 
   [[nodiscard]] State state() const noexcept;
+  // Absent if nothing on the robot keeps it from driving. A parked robot may have one too.
+  [[nodiscard]] std::optional<Halt> halt() const;
 
   // Takes a rotated key from the same file. If it throws std::runtime_error, the old key stays.
   void reload_key();

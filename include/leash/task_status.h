@@ -25,6 +25,7 @@ struct TaskStatus {
   TaskId id{};
   TaskState state = TaskState::kUnknown;
   std::string reason;  // For people. Empty while the task is current or queued.
+  std::string name{};  // NOLINT(readability-redundant-member-init): as in Task.
 };
 
 // One that is current or queued.
@@ -32,6 +33,7 @@ struct OpenTask {
   TaskId id{};
   std::string instruction;
   double priority = 0;
+  std::string name{};  // NOLINT(readability-redundant-member-init): as in Task.
 };
 
 }  // namespace leash

@@ -56,6 +56,11 @@ std::string words_of(std::string_view deed, const wire::Signature& signature) {
                      signature.why().empty() ? "" : ": ", signature.why());
 }
 
+// Names need differ only within a site.
+std::string name_at(const orders::Findings& site, const std::string& node) {
+  return site.site.empty() ? node : site.site + '/' + node;
+}
+
 // Gathers one site's problems.
 struct Complaints {
   Reply& reply;
@@ -113,7 +118,8 @@ void check_durable(const Complaints& complaints) {
 
 std::string excuse_of(const Answering& robot) {
   if (robot.state() == Answering::TOO_OLD) return "it runs 0.4.0, which obeys only holds";
-  if (robot.state() == Answering::SLOWING) return "it has the order, and has not been seen to slow";
+  if (robot.state() == Answering::SLOWING)
+    return "it has the order, and is not yet seen to slow, or its base still has a fault";
   return fmt::format("it has not confirmed the order, and was last heard {:.1f} s ago",
                      robot.silent_ms() / 1e3);
 }
@@ -123,7 +129,8 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
   Json others = Json::array();
   std::string named;
   for (const orders::Findings& site : round.sites) {
-    for (const auto& [name, robot] : site.robots) {
+    for (const auto& [own_name, robot] : site.robots) {
+      const std::string name = name_at(site, own_name);
       if (robot.state() == Answering::OBEYS) {
         obeying.push_back(name);
         continue;
@@ -157,7 +164,9 @@ Reply reply_to_change(const Round& round) {
   for (const orders::Findings& site : round.sites) {
     const Complaints complaints{reply, site};
     if (complaints.check_reach(round)) check_durable(complaints);
-    std::ranges::copy(site.relays_that_are(Holder::SAVED), std::back_inserter(saved));
+    for (const std::string& relay : site.relays_that_are(Holder::SAVED)) {
+      saved.push_back(name_at(site, relay));
+    }
   }
   const bool durable = reply.outcome != Reply::Outcome::kFailed;
   Json json = json_of(order);

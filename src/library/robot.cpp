@@ -18,6 +18,7 @@
 #include "host/unforked.h"
 #include "library/embedded.h"
 #include "library/motors.h"
+#include "log/hindrance.h"
 
 namespace leash {
 namespace {
@@ -31,7 +32,11 @@ constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
 
 host::Task inner(Task task) {
-  return {{}, std::move(task.instruction), std::move(task.goal_image), task.priority};
+  return {{},
+          std::move(task.instruction),
+          std::move(task.goal_image),
+          task.priority,
+          std::move(task.name)};
 }
 
 }  // namespace
@@ -186,12 +191,14 @@ void Robot::set_priority(TaskId task, double priority) {
   impl_->robot.set_priority(task, priority);
 }
 
+TaskId Robot::find_task(const std::string& name) const { return impl_->robot.tasks().named(name); }
+
 TaskStatus Robot::task_status(TaskId task) const { return impl_->robot.tasks().status(task); }
 
 std::vector<OpenTask> Robot::tasks() const {
   std::vector<OpenTask> open;
   for (const auto& task : impl_->robot.tasks().open()) {
-    open.push_back({task->id, task->instruction, task->priority});
+    open.push_back({task->id, task->instruction, task->priority, task->name});
   }
   return open;
 }
@@ -208,7 +215,7 @@ void Robot::on_answer(std::function<void(const Answer&)> listener) {
   if (!listener) return impl_->robot.on_answer({});
   impl_->robot.on_answer([listener = std::move(listener)](const host::Answer& answer) {
     listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
-              answer.model_version, answer.values, answer.done});
+              answer.model_version, answer.values, answer.done, answer.task_name});
   });
 }
 
@@ -237,6 +244,12 @@ std::optional<Odometry> Robot::odometry() const {
 }
 
 void Robot::clear_fault() noexcept { impl_->robot.base().clear_fault(); }
+
+std::optional<Halt> Robot::halt() const {
+  const log::Hindrance::Reason reason = impl_->robot.hindrance();
+  if (reason == log::Hindrance::NONE) return {};
+  return Halt{log::code_of(reason), std::string(log::describe(reason))};
+}
 
 Robot::State Robot::state() const noexcept {
   switch (impl_->robot.motion()) {

@@ -1,5 +1,7 @@
 #include "log/hindrance.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 namespace leash::log {
 
 bool is_an_order(Hindrance::Reason reason) {
@@ -9,6 +11,11 @@ bool is_an_order(Hindrance::Reason reason) {
 
 bool is_base_fault(int reason) {
   return reason == Hindrance::BASE_OVERRAN || reason == Hindrance::BASE_STOPS_SLOWLY;
+}
+
+std::string code_of(Hindrance::Reason reason) {
+  if (!Hindrance::Reason_IsValid(reason)) return "unknown";
+  return boost::to_lower_copy(Hindrance::Reason_Name(reason), std::locale::classic());
 }
 
 std::string_view describe(Hindrance::Reason reason) {

@@ -1,6 +1,7 @@
 // Why a robot gets no plans, in the words that its log, its console and the fleet's status share.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "log/record.pb.h"
@@ -13,5 +14,7 @@ std::string_view describe(Hindrance::Reason reason);
 bool is_an_order(Hindrance::Reason reason);
 // Only a person ends these.
 bool is_base_fault(int reason);
+// A word for programs: its name in record.proto, in lower case.
+std::string code_of(Hindrance::Reason reason);
 
 }  // namespace leash::log

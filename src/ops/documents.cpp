@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "guard/refusal.h"
+#include "log/hindrance.h"
 #include "ops/orders.h"
 
 namespace leash::ops {
@@ -251,6 +252,8 @@ Json region_json(const Region& region) {
   Json json = {{"verdict", json_of(region.findings().front())}};
   for (const Finding& finding : region.findings()) json["findings"].push_back(json_of(finding));
   for (const SiteSums& site : region.sites()) json["sites"].push_back(json_of(site));
+  json["orders"] = Json::array();
+  for (const SiteSums& site : region.sites()) add_sites_orders(*site.fleet, json["orders"]);
   json["pools"] = pools_json(region.pools());
   return json;
 }
@@ -313,6 +316,9 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["trouble_kind"] = trouble ? Json(Trouble::kNames[trouble->kind]) : Json();
   json["trouble"] = trouble ? Json(trouble->words) : Json();
   json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));
+  json["hindrance_code"] =
+      only_if(telemetry.hindrance() != 0,
+              log::code_of(static_cast<log::Hindrance::Reason>(telemetry.hindrance())));
   json["pause"] = text_or_null(pause_of(robot).value_or(""));
   json["notes"] = notes_of(robot);
   json["orders"] = Json::array();

@@ -68,6 +68,20 @@ Json orders_json(const Overview& fleet) {
   return list;
 }
 
+void add_sites_orders(const Overview& site, Json& region_orders) {
+  for (const Json& order : orders_json(site)) {
+    const auto known = std::find_if(region_orders.begin(), region_orders.end(),
+                                    [&](const Json& one) { return one["id"] == order["id"]; });
+    if (known == region_orders.end()) {
+      region_orders.push_back(order);
+      continue;
+    }
+    for (const char* count : {"obeying", "not_obeying"}) {
+      (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
+    }
+  }
+}
+
 std::string orders_text(const Json& orders) {
   std::string text;
   for (const Json& order : orders) {

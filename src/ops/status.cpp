@@ -146,7 +146,7 @@ std::string to_text(const Json& status) {
 }
 
 std::string region_text(const Json& region) {
-  std::string text = verdict_text(region["findings"]) + '\n' +
+  std::string text = verdict_text(region["findings"]) + orders_text(region["orders"]) + '\n' +
                      row("Site", {"verdict", "robots", "fresh", "wait, s", "own", "borrowed",
                                   "wanted", "reserved", "line"});
   for (const Json& site : region["sites"]) {

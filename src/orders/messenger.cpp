@@ -184,7 +184,7 @@ void Messenger::ask(Line& line) {
   request.set_digest(line.book.digest());
   if (errand_.history) request.set_history(line.history.digest());
   if (errand_.lift) *request.mutable_lift() = *errand_.lift;
-  if (errand_.roll_call) *request.mutable_roll_call() = *errand_.roll_call;
+  if (errand_.roll_call && !lacks_id()) *request.mutable_roll_call() = *errand_.roll_call;
   if (lacks_id()) {
     std::uint64_t audience = 0;
     for (const std::string& site : std::views::keys(sites_)) {

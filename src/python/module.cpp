@@ -60,11 +60,16 @@ void bind_values(py::module_& module) {
   value_class<TaskStatus>(module, "TaskStatus")
       .def_readonly("id", &TaskStatus::id)
       .def_readonly("state", &TaskStatus::state)
-      .def_property_readonly("reason", text_of(&TaskStatus::reason));
+      .def_property_readonly("reason", text_of(&TaskStatus::reason))
+      .def_property_readonly("name", text_of(&TaskStatus::name));
+  value_class<Halt>(module, "Halt")
+      .def_readonly("code", &Halt::code)
+      .def_readonly("sentence", &Halt::sentence);
   value_class<OpenTask>(module, "OpenTask")
       .def_readonly("id", &OpenTask::id)
       .def_property_readonly("instruction", text_of(&OpenTask::instruction))
-      .def_readonly("priority", &OpenTask::priority);
+      .def_readonly("priority", &OpenTask::priority)
+      .def_property_readonly("name", text_of(&OpenTask::name));
   value_class<Answer>(module, "Answer")
       .def_readonly("task", &Answer::task)
       .def_readonly("captured", &Answer::captured)
@@ -77,7 +82,8 @@ void bind_values(py::module_& module) {
                                }
                                return values;
                              })
-      .def_readonly("done", &Answer::done);
+      .def_readonly("done", &Answer::done)
+      .def_property_readonly("task_name", text_of(&Answer::task_name));
 }
 
 NativeBase descriptor_base_of(const py::object& file, const std::string& format,
@@ -127,11 +133,11 @@ void bind_robot(py::module_& module) {
     robot.def(
         name,
         [give = give](RunningRobot& self, std::string instruction, const py::buffer& goal_image,
-                      double priority) {
-          Task task{std::move(instruction), bytes_of(goal_image), priority};
+                      double priority, std::string own_id) {
+          Task task{std::move(instruction), bytes_of(goal_image), priority, std::move(own_id)};
           return (self.robot().*give)(std::move(task));
         },
-        "instruction"_a, "goal_image"_a = py::bytes(), "priority"_a = 0.0);
+        "instruction"_a, "goal_image"_a = py::bytes(), "priority"_a = 0.0, "name"_a = "");
   }
   robot.def(py::init(&start), "config"_a, "base"_a, "notice"_a = py::none())
       .def("close", &RunningRobot::close)
@@ -158,6 +164,7 @@ void bind_robot(py::module_& module) {
       .def("cancel_task", forward(&Robot::cancel_task), "task"_a)
       .def("finish_task", forward(&Robot::finish_task), "task"_a)
       .def("set_priority", forward(&Robot::set_priority), "task"_a, "priority"_a)
+      .def("find_task", forward(&Robot::find_task), "name"_a)
       .def("task_status", forward(&Robot::task_status), "task"_a)
       .def("tasks", forward(&Robot::tasks))
       .def("boot", forward(&Robot::boot))
@@ -168,6 +175,7 @@ void bind_robot(py::module_& module) {
       .def("set_speed_limit", forward(&Robot::set_speed_limit), "m_s"_a)
       .def("clear_fault", forward(&Robot::clear_fault))
       .def("state", forward(&Robot::state))
+      .def("halt", forward(&Robot::halt))
       .def("reload_key", forward(&Robot::reload_key));
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/hindrance.h"
+
 namespace leash::ros {
 namespace {
 
@@ -218,7 +220,11 @@ void Orders::review() {
 std::string Orders::state() {
   std::string json;
   const std::lock_guard lock(mutex_);
-  robot_.restraints().change([&](orders::Set& /*set*/) { json = rules_->state(); });
+  robot_.restraints().change([&](orders::Set& /*set*/) {
+    const log::Hindrance::Reason halt = robot_.hindrance();
+    json = halt == log::Hindrance::NONE ? rules_->state()
+                                        : rules_->state(log::code_of(halt), log::describe(halt));
+  });
   return json;
 }
 

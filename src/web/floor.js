@@ -18,6 +18,7 @@ class Floor {
     this.view = { x: 0, y: 0, scale: 1 };  // The centre in metres, and pixels to a metre.
     this.fits = true;
     this.picked = null;
+    this.orders = [];
     this.frame = null;
     this.listen(onPick);
     new ResizeObserver(() => this.fits ? this.fit() : this.redraw()).observe(canvas);
@@ -168,6 +169,18 @@ class Floor {
     pen.scale(devicePixelRatio, devicePixelRatio);
     const style = getComputedStyle(canvas);
     const colour = (name) => style.getPropertyValue(`--${name}`);
+
+    pen.globalAlpha = 0.2;
+    for (const { area, verb } of this.orders) {
+      pen.fillStyle = colour(verb === 'hold' ? 'held' : 'braking');
+      pen.beginPath();
+      for (let i = 0; i < area.length; i += 2) {
+        pen.lineTo(width / 2 + (area[i] - this.view.x) * this.view.scale,
+          height / 2 - (area[i + 1] - this.view.y) * this.view.scale);
+      }
+      pen.fill();
+    }
+    pen.globalAlpha = 1;
 
     const { x, y } = this.pixels();
     const inView = STATES.map(() => []);

@@ -35,16 +35,6 @@ function showPool(pool) {
       `\u00a0(${number(waited_s)}\u00a0s)`)));
 }
 
-function showOrders(orders) {
-  byId('orders').hidden = orders.length === 0;
-  patch(byId('orders-list'), ...orders.map((order) => html('li', { 'data-key': order.id },
-    html('b', {}, order.what), `: ${order.whom}. ${order.by}: “${order.why}” `,
-    html('span', { class: order.not_obeying > 0 ? 'bad' : 'good' },
-      `${number(order.obeying)} of ${number(order.obeying + order.not_obeying)} robots obey.`),
-    html('span', { class: 'soft' },
-      ` ${order.id}, since ${new Date(1000 * order.unix_s).toLocaleString()}`))));
-}
-
 function showRelays(relays) {
   const keyrings = new Set(relays.map((relay) => relay.keyring).filter(Boolean)).size > 1;
   showTable('relays',
@@ -100,6 +90,7 @@ function showStatus(status) {
   patch(byId('legend'), ...Object.entries(status.robots).map(([state, count]) =>
     html('span', {}, html('i', { class: state }), `${number(count)} ${spaced(state)}`)));
   showOrders(status.orders);
+  floor.orders = status.orders;
   showPool(status.short_pool);
   showRobots('paused', status.robots_paused, 'pause');
   showRobots('notes', status.robots_with_notes, 'notes');

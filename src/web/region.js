@@ -12,6 +12,7 @@ async function refresh() {
   const { round, status } = await ask('region.json').catch(() => ({}));
   if (status === undefined) return;
   takeRound(round, status.findings);
+  showOrders(status.orders);
   showTable('sites',
     ['Site', 'verdict', 'robots', 'm/s', 'with a plan', 'wait, s', 'own slots', 'borrowed', 'wanted',
       'reserved', 'line', 'round trip, ms'],

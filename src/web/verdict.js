@@ -52,3 +52,13 @@ function keepFresh(refresh) {
   setInterval(() => { if (!document.hidden) showVerdict(); }, 1000);
   again();
 }
+
+function showOrders(orders) {
+  byId('orders').hidden = orders.length === 0;
+  patch(byId('orders-list'), ...orders.map((order) => html('li', { 'data-key': order.id },
+    html('b', {}, order.what), `: ${order.whom}. ${order.by}: “${order.why}” `,
+    html('span', { class: order.not_obeying > 0 ? 'bad' : 'good' },
+      `${number(order.obeying)} of ${number(order.obeying + order.not_obeying)} robots obey.`),
+    html('span', { class: 'soft' },
+      ` ${order.id}, since ${new Date(1000 * order.unix_s).toLocaleString()}`))));
+}

@@ -1,4 +1,4 @@
-// The example's dispatcher checks each step itself, and fails if one goes wrong.
+// The example's control room checks each step itself, and fails if one goes wrong.
 #include <gmock/gmock.h>
 
 #include <cstdlib>
@@ -66,20 +66,28 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   const std::string day = folder / "day";
   const std::string output = folder / "output";
   const std::string command =
-      fmt::format("{} '{}/examples/day/dispatcher.py' --leash '{}' --out '{}' >'{}' 2>&1", PYTHON,
+      fmt::format("{} '{}/examples/day/shift.py' --leash '{}' --out '{}' >'{}' 2>&1", PYTHON,
                   LEASH_SOURCE_DIR, LEASH_PROGRAM, day, output);
   int status = 0;
   const auto hold_ups = hold_ups_during([&] { status = std::system(command.c_str()); });
   const std::string text = test::text_of(output);
   ASSERT_THAT(text, AllOf(HasSubstr("all 30 tasks are done"), HasSubstr("pinned to nav-1 again"),
-                          HasSubstr("gets 2 lost tasks again"), HasSubstr("all have signed off"),
+                          HasSubstr("the drill is over"), HasSubstr("all have signed off"),
                           HasSubstr("P5 Logs every command")));
   EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
   expect_every_promise_kept(day + "/logs", hold_ups);
 
   EXPECT_THAT(test::text_of(day + "/status.txt"),
               AllOf(HasSubstr("picker-4: held in traffic for"), HasSubstr("picker-3: signed off"),
-                    HasSubstr("drive to x=90 y=0")));
+                    HasSubstr("yard"), HasSubstr("By day-shift: the shift is over")));
+
+  EXPECT_THAT(test::text_of(day + "/picker-5.txt"), HasSubstr("takes up 2 lost tasks again"));
+  EXPECT_THAT(test::text_of(day + "/picker-3.ended"),
+              HasSubstr("dock DONE\nbay CANCELLED\nspill DONE\nbin DONE\ngate DONE\nyard DROPPED"));
+  for (int picker = 0; picker < 10; ++picker) {
+    EXPECT_THAT(test::text_of(fmt::format("{}/picker-{}.ended", day, picker)),
+                testing::StartsWith("shelf DONE\naisle DONE\ndock DONE\n"));
+  }
 
   const auto log_of = [&](int picker) {
     return test::run(fmt::format("log show {}/logs/picker-{}", day, picker));
@@ -91,7 +99,7 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   EXPECT_THAT(log_of(2),
               AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
   EXPECT_THAT(log_of(3), AllOf(HasSubstr("brakes early: the instruction changed"),
-                               HasSubstr("leaving 1 unfinished: \"drive to x=90 y=0\"")));
+                               HasSubstr("leaving 1 unfinished: \"yard\"")));
   EXPECT_THAT(log_of(4), HasSubstr("it is held in traffic"));
 }
 

@@ -33,10 +33,12 @@ def robot_name(index: int) -> str:
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
           dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
           just_woke: bool = False, low_disks: int = 0, limited: int = 0, slowed: bool = False,
-          signed_off: bool = False) -> bytes:
+          signed_off: bool = False, ordered: bool = False) -> bytes:
     """The last robots by name are halted. The first have any other trouble, or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
+    if ordered:
+        parts.append(hold_on_half())
     if short:
         parts.append(field(19, field(3, robots * 1.75)))
     for place, name in enumerate(sorted(map(robot_name, range(robots)))):
@@ -59,6 +61,16 @@ def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 
                     + (field(6, 400) + field(162, 100) if slowed else b''))
               for i in range(robots // 2)]
     return field(1, b''.join(parts))
+
+
+def hold_on_half() -> bytes:
+    """Part of a relay's state: a hold on half of the floor, which one of two robots obeys."""
+    area = b''.join(field(4, float(at)) for at in (0, 0, 400, 0, 400, 500, 0, 500))
+    order = (field(1, field(2, 7)) + field(3, area)
+             + field(4, field(1, '<i>night') + field(2, INSTRUCTION) + field(3, 10**12)))
+    robots = (field(4, field(1, f'r{how}') + field(3, 1) + field(how, '00000000-7'))
+              for how in (270, 271))
+    return field(270, order) + b''.join(robots)
 
 
 def cut_off_relay() -> bytes:

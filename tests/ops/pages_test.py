@@ -353,6 +353,25 @@ class Pages(unittest.TestCase):
             floor.robots.name.indexOf({json.dumps(name)}), floor.canvas.getBoundingClientRect(),
             floor.pixels())''')
 
+    def test_an_order_is_listed_and_its_area_drawn_until_it_is_lifted(self) -> None:
+        shaded = """(({ width, height }) => floor.canvas.getContext('2d')
+            .getImageData(0, 0, width, height).data.filter((part, i) => i % 4 === 3 && part > 0)
+            .length / width / height)(floor.canvas)"""
+        with self.watching(40) as url:
+            self.assertFalse(self.on_screen('orders'))
+            before, self.state = self.state, big_relay.state(40, 0, ordered=True)
+            self.wait_for('orders-list', 'hold: robots within (0, 0) (400, 0) (400, 500) (0, 500). '
+                          f'<i>night: “{big_relay.INSTRUCTION}” 1 of 2 robots obey. 00000000-7')
+            self.assertTrue(self.on_screen('orders'))
+            self.assertEqual(self.count('#orders img, #orders i'), 0)
+            self.assertIn('not known to be obeyed by 1 robot: r271', status(url)[1])
+            self.until(f'{shaded} > 0.15')
+            self.expect_sound('orders.png', url)
+            self.become_phone()
+            self.expect_sound('orders-phone.png', url)
+            self.state = before
+            self.until(f'byId("orders").hidden && {shaded} < 0.05')
+
     def test_a_short_pool_keeps_its_line_and_opens_the_robots_that_wait(self) -> None:
         with self.watching(40, short=True, halted=1, held=2) as url:
             self.wait_for('verdict', 'Warning')

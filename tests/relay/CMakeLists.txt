@@ -1,1 +1,1 @@
-leash_test(relay leash_rig leash_relay)
+leash_test(relay leash_rig leash_relay_host)

@@ -156,6 +156,7 @@ void Control::tell_pilot(Instant now) {
   const Task parked;
   const Task& task = head.task ? *head.task : parked;
   if (const auto told = std::exchange(told_head_, {task.id, head.cuts}); told != told_head_) {
+    pilot.name_next_instruction(task.name);
     if (told.second == head.cuts) {
       pilot.chain_instruction(now, task.instruction, task.goal_image);
     } else {
@@ -163,7 +164,7 @@ void Control::tell_pilot(Instant now) {
     }
     if (pilot.chained() == 0) recent_tasks_.clear();
     if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
-    recent_tasks_[pilot.instruction()] = task.id;
+    recent_tasks_[pilot.instruction()] = {task.id, task.name};
   }
   const double weight = task.priority > 0 ? task.priority : options_.priority;
   pilot.set_priority(now,
@@ -295,11 +296,12 @@ bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done)
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
   if (done) set_syncing_done(true);
   Answer& answer = answer_.emplace(
-      Answer{task->second,
+      Answer{task->second.first,
              captured,
              plan.model_version().name(),
              {},
-             done && tasks_.finish(task->second, "the model said that it was done")});
+             done && tasks_.finish(task->second.first, "the model said that it was done"),
+             task->second.second});
   for (const wire::NamedValue& named : plan.named()) answer.values[named.name()] = named.value();
   return !done || tasks_.head().task != nullptr;
 }

@@ -134,8 +134,9 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.
   bool shutting_down_ = false;
   bool syncing_done_ = false;
-  std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
-  std::optional<Answer> answer_;                  // From the event that is under way.
+  // The ids and names of those for which a plan may still come.
+  std::map<InstructionId, std::pair<TaskId, std::string>> recent_tasks_;
+  std::optional<Answer> answer_;  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
   std::optional<robot::Robot> robot_;
   std::optional<robot::Obedience> obedience_;

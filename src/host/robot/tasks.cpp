@@ -16,6 +16,10 @@ Result<> check_priority(double priority) {
 
 // It reads the whole goal image, so it runs outside the lock.
 Result<> check(Task& task) {
+  if (const std::size_t bytes = task.name.size(); bytes > wire::kMaxNameBytes) {
+    task.name.resize(wire::kMaxNameBytes);
+    return fail("a task's name of {} bytes is over the limit of {}", bytes, wire::kMaxNameBytes);
+  }
   if (task.instruction.empty()) return fail("an empty instruction cannot be queued");
   if (task.instruction.size() > wire::kMaxInstructionBytes) {
     return fail("an instruction of {} bytes is over the limit of {}", task.instruction.size(),
@@ -48,7 +52,7 @@ Result<> Tasks::replace(Task task) {
   ++cuts_;
   route_broken_ = !checked && !task.instruction.empty();
   if (!task.instruction.empty()) return add(std::move(task), checked, true, "the robot parks");
-  end({task.id, TaskState::kDone, "an empty instruction only parks the robot"});
+  end({task.id, TaskState::kDone, "an empty instruction only parks the robot", task.name});
   return {};
 }
 
@@ -118,11 +122,21 @@ Tasks::List Tasks::open() const {
 TaskStatus Tasks::status(TaskId id) const {
   const std::lock_guard lock(mutex_);
   if (const auto task = find(open_, id); task != open_.end()) {
-    return {id, task == open_.begin() ? TaskState::kCurrent : TaskState::kQueued, {}};
+    return {
+        id, task == open_.begin() ? TaskState::kCurrent : TaskState::kQueued, {}, (*task)->name};
   }
   const auto ended = std::ranges::find(ended_, id, &TaskStatus::id);
   if (ended != ended_.end()) return *ended;
   return {id, TaskState::kUnknown, "a restart lost it, or it ended too long ago"};
+}
+
+TaskId Tasks::named(const std::string& name) const {
+  if (name.empty()) return {};
+  const std::lock_guard lock(mutex_);
+  const auto open = std::ranges::find(open_, name, &Task::name);
+  if (open != open_.end()) return (*open)->id;
+  const auto ended = std::ranges::find(ended_.rbegin(), ended_.rend(), name, &TaskStatus::name);
+  return ended == ended_.rend() ? TaskId{} : ended->id;
 }
 
 Result<> Tasks::check_room(const Task& task) const {
@@ -138,15 +152,15 @@ Result<> Tasks::add(Task task, const Result<>& checked, bool first, std::string_
     goal_bytes_ += task.goal_image.size();
     open_.insert(first ? open_.begin() : open_.end(), std::make_shared<Task>(std::move(task)));
   } else {
-    end({task.id, TaskState::kRefused,
-         fmt::format("{}, so {}", taken.error().message, if_refused)});
+    end({task.id, TaskState::kRefused, fmt::format("{}, so {}", taken.error().message, if_refused),
+         task.name});
   }
   return taken;
 }
 
 void Tasks::remove(const List::iterator& task, TaskState state, std::string reason) {
   goal_bytes_ -= (*task)->goal_image.size();
-  end({(*task)->id, state, std::move(reason)});
+  end({(*task)->id, state, std::move(reason), (*task)->name});
   open_.erase(task);
 }
 

@@ -24,7 +24,7 @@ struct Task {
   std::string instruction;
   std::string goal_image;  // JPEG. May be empty.
   double priority = 0;     // The weight to ask for. 0: the robot's everyday one.
-  std::string name;        // What a sign-off calls it. Empty: its instruction.
+  std::string name;        // The caller's own id. May be empty.
 };
 
 // What a model said with a plan that the robot admitted.
@@ -34,6 +34,7 @@ struct Answer {
   std::string model_version;
   std::map<std::string, double> values;
   bool done = false;  // It has ended the task.
+  std::string task_name;
 };
 
 // Any thread may call it. Each task that it is given ends once, even one that it refuses.
@@ -77,6 +78,8 @@ class Tasks {
   [[nodiscard]] const std::atomic<std::uint64_t>& cuts() const { return cuts_; }
   [[nodiscard]] List open() const;
   [[nodiscard]] TaskStatus status(TaskId id) const;
+  // As in Robot::find_task().
+  [[nodiscard]] TaskId named(const std::string& name) const;
 
  private:
   [[nodiscard]] Result<> check_room(const Task& task) const;

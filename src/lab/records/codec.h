@@ -44,7 +44,7 @@ inline std::uint32_t checksum(const BlockHeader& header) {
 
 // A record's place in this list is its tag on disk.
 using Kinds = std::tuple<Motor, Trip, Frame, Work, Answer, Plan, Life, Fault, HoldUp, Usage,
-                         CellUse, LineUse, Punctuality>;
+                         CellUse, LineUse, Punctuality, Order>;
 
 template <typename Given, typename Record>
 concept Is = std::is_same_v<std::remove_const_t<Given>, Record>;
@@ -72,6 +72,7 @@ auto other_fields(Is<Answer> auto& r) {
 auto other_fields(Is<Plan> auto& r) { return std::tie(r.at, r.relay, r.boot, r.epoch, r.frame); }
 auto other_fields(Is<Life> auto& r) { return std::tie(r.at, r.node, r.event); }
 auto other_fields(Is<Fault> auto& r) { return std::tie(r.at, r.index, r.kind, r.node, r.undone); }
+auto other_fields(Is<Order> auto& r) { return std::tie(r.at, r.giver, r.event, r.id, r.relay); }
 auto other_fields(Is<HoldUp> auto& r) { return std::tie(r.at, r.late); }
 auto other_fields(Is<Usage> auto& r) {
   return std::tie(r.node, r.cpu, r.peak_memory_bytes, r.sent_bytes, r.received_bytes,

@@ -60,7 +60,7 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
     for (const fs::path& file : TRY(sealed_files(dir))) TRY(reader.add_file(file));
     HostRecords& host = reader.hosts_.emplace_back();
     TRY(reader.decode("", host.lives, host.faults, host.hold_ups, host.usage, host.cells,
-                      host.lines, host.punctuality));
+                      host.lines, host.punctuality, host.orders));
     reader.blocks_.erase("");
   }
   return reader;

@@ -112,6 +112,17 @@ struct Fault {
   bool undone = false;
 };
 
+// From an operator. A confirmation has one record for each relay that said it had saved the word.
+struct Order {
+  enum class Event : std::uint8_t { kConfirmed, kLifting, kLifted };
+
+  Duration at{};
+  std::string giver;
+  Event event = Event::kConfirmed;
+  std::string id;
+  std::string relay;
+};
+
 // The bare timer of this folder's host should have woken at `at`, and woke `late` after it.
 struct HoldUp {
   static constexpr Duration kPeriod = 500us;  // From each time that it woke until it is due again.
@@ -191,6 +202,7 @@ struct HostRecords {
   std::vector<CellUse> cells;
   std::vector<LineUse> lines;
   std::vector<Punctuality> punctuality;
+  std::vector<Order> orders;
 };
 
 }  // namespace leash::records

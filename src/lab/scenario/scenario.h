@@ -20,6 +20,7 @@
 #include "guard/limits.h"
 #include "lab/scenario/base.h"
 #include "lab/scenario/fault.h"
+#include "lab/scenario/order.h"
 #include "lab/scenario/place.h"
 #include "lab/scenario/radio.h"
 #include "lab/scenario/skewed_clock.h"
@@ -180,8 +181,9 @@ struct Scenario {
   std::vector<ServerGroup> servers;
   std::vector<Fault> faults;
   std::vector<Ambush> ambushes;
+  std::vector<Order> orders;
 
-  // Robots first, so a robot's NodeIndex also counts robots. Then relays, then servers.
+  // Robots first, so a robot's NodeIndex also counts robots. Then relays, servers and operators.
   std::vector<Node> nodes;
   // Each making and undoing before end(), in order of time. A fault that ends at the instant at
   // which another begins is undone first.

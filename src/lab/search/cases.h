@@ -10,7 +10,7 @@
 
 namespace leash::search {
 
-// Each also asks that no promise breaks. All but the first and the last compare two runs or two
+// Each also asks that no promise breaks. All but the first and the last two compare two runs or two
 // groups.
 enum class Property : std::uint8_t {
   kRecovery,
@@ -22,16 +22,18 @@ enum class Property : std::uint8_t {
   kPinnedRobots,
   kBatching,
   kBadServer,
-  kRadiosAndPlaces
+  kRadiosAndPlaces,
+  kOrders
 };
 
-inline constexpr std::array<std::string_view, 10> kPropertyNames = {
-    "recovery",  "late-robots",   "useless-servers", "one-more-server", "later-expiry",
-    "bad-relay", "pinned-robots", "batching",        "bad-server",      "radios-and-places"};
-inline constexpr std::size_t kComparisons = kPropertyNames.size() - 2;
+inline constexpr std::array<std::string_view, 11> kPropertyNames = {
+    "recovery",     "late-robots",       "useless-servers", "one-more-server",
+    "later-expiry", "bad-relay",         "pinned-robots",   "batching",
+    "bad-server",   "radios-and-places", "orders"};
+inline constexpr std::size_t kComparisons = kPropertyNames.size() - 3;
 
 constexpr bool compares(Property property) {
-  return property != Property::kRecovery && property != Property::kRadiosAndPlaces;
+  return property != Property::kRecovery && property < Property::kRadiosAndPlaces;
 }
 
 constexpr std::string_view name_of(Property property) {
@@ -51,6 +53,7 @@ struct Trial {
 // Every fault ends, and the fleet then has time enough to show that it recovers.
 // For a property that compares nothing.
 Trial draw_trial(std::uint64_t seed, Property property = Property::kRecovery);
+Trial draw_order_trial(std::uint64_t seed);
 
 // Groups that only the variant has.
 inline constexpr std::string_view kLateRobots = "late";

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "lab/audit/run.h"
+#include "lab/search/order_judge.h"
 #include "lab/search/verdict.h"
 
 namespace leash::search {
@@ -117,6 +118,7 @@ Result<std::string> failure_in_records(const std::filesystem::path& dir, bool mu
   const audit::Run run = TRY(audit::Run::open({dir}));
   const lab::Scenario& scenario = run.scenario();
   const records::HostRecords& host = run.reader().hosts().front();
+  if (std::string failure = TRY(judge_orders(run)); !failure.empty()) return failure;
   const Duration calm_from = last_fault_ends(scenario, host);
   std::vector<Robot> robots;
   for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {

@@ -77,6 +77,7 @@ std::vector<Case> Search::cases_of(std::uint64_t seed) const {
   const std::uint64_t turn = seed / kSeedsPerComparison % kComparisons;
   cases.push_back({static_cast<Property>(1 + turn), seed});
   cases.push_back({Property::kRadiosAndPlaces, seed});
+  cases.push_back({Property::kOrders, seed});
   return cases;
 }
 

@@ -409,6 +409,7 @@ std::string Trial::text() const {
 }
 
 Trial draw_trial(std::uint64_t seed, Property property) {
+  if (property == Property::kOrders) return draw_order_trial(seed);
   return Draw(seed, property == Property::kRadiosAndPlaces).trial();
 }
 

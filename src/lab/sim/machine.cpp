@@ -101,6 +101,7 @@ void Machine::strike(FaultKind kind) {
     if (running_ && !draining_) drain_timer_.set(time());
   } else if (ends_process(kind)) {
     end(Life::Event::kKilled);
+    if (kind == FaultKind::kWipe) order_disk_ = {};
   }
 }
 
@@ -164,6 +165,7 @@ void Machine::end(Life::Event how) {
     timer->set(kNoTime);
   }
   port_.shut();
+  order_disk_.cut(time());
   halt();
   record(how);
 }
@@ -188,6 +190,12 @@ std::vector<std::string> Machine::first_relays() const {
     addresses.push_back(shard_.scenario.nodes[relay].name);
   }
   return addresses;
+}
+
+orders::Store Machine::order_store() {
+  return {order_disk_.kept(), [this](const wire::Kept& kept) {
+            if (disk_works()) order_disk_.write(time(), kept);
+          }};
 }
 
 // A real host would burn a core on a timer that stays due. Here it would stop time.

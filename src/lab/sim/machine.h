@@ -12,8 +12,10 @@
 #include "lab/records/writer.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
+#include "lab/sim/order_disk.h"
 #include "lab/sim/port.h"
 #include "lab/world/camera.h"
+#include "orders/carrier.h"
 
 namespace leash::sim {
 
@@ -100,6 +102,10 @@ class Machine : private PortOwner {
   [[nodiscard]] bool suffers(lab::FaultKind kind) const;
   [[nodiscard]] const lab::Fault* improvised() const { return improvised_; }
   [[nodiscard]] std::vector<std::string> first_relays() const;
+  [[nodiscard]] orders::Store order_store();
+  [[nodiscard]] bool disk_works() const {
+    return !suffers(lab::FaultKind::kDiskFull) && !suffers(lab::FaultKind::kDiskStall);
+  }
 
   Shard& shard_;
   Agenda& agenda_;
@@ -139,6 +145,7 @@ class Machine : private PortOwner {
   Timer exit_timer_;
   Alarm power_switch_;
   Alarm improvised_ends_;
+  OrderDisk order_disk_;
 };
 
 }  // namespace leash::sim

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,6 +18,11 @@ class Restrainers {
   // `improvised` is the fault of an ambush that has sprung, if any.
   void follow(const lab::Scenario& scenario, lab::NodeIndex robot, Duration time,
               const lab::Fault* improvised);
+  // For operators' orders.
+  void change(const std::function<void(orders::Set&)>& change) {
+    change(set_);
+    strictest_ = set_.strictest();
+  }
   // The robot has only what its last boot saved.
   void restart();
   [[nodiscard]] const orders::Strictest& strictest() const { return strictest_; }

@@ -20,15 +20,20 @@ class ServerMachine final : public Machine {
         : model(machine.shard_.scenario, machine.index_, machine.random_()),
           recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
           server(machine.now(),
-                 lab::server_options(
+                 machine.with_orders(lab::server_options(
                      machine.shard_.scenario, machine.index_, machine.first_relays(),
-                     [&](NodeIndex relay) { return machine.shard_.scenario.nodes[relay].name; }),
+                     [&](NodeIndex relay) { return machine.shard_.scenario.nodes[relay].name; })),
                  machine.port_, recorded, machine.random_()) {}
 
     lab::FakeModel model;
     lab::RecordedModel recorded;
     server::Server server;
   };
+
+  server::Options with_orders(server::Options options) {
+    options.orders = order_store();
+    return options;
+  }
 
   void boot() override { drive(process_.emplace(*this).server); }
   void halt() override { process_.reset(); }

@@ -59,8 +59,9 @@ std::string explain_state(const Moment& moment) {
   std::string text;
   if (moment.instruction) {
     const Instruction& order = moment.instruction->instruction();
-    text +=
-        line("instruction", order.id() == 0 ? "none: parked" : fmt::format("{:?}", order.text()));
+    text += line("instruction", order.id() == 0
+                                    ? "none: parked"
+                                    : fmt::format("{:?}{}", order.text(), describe_task(order)));
   }
   if (moment.priority) text += line("priority", describe(*moment.priority, moment.boot));
   if (moment.pin) text += line("pin", describe(*moment.pin, moment.boot));

@@ -119,10 +119,10 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.attached().epoch());
     case Record::kInstruction:
       if (record.instruction().id() == 0) return "parked";
-      return fmt::format("instruction {}{}{}: {:?}", record.instruction().id(),
+      return fmt::format("instruction {}{}{}: {:?}{}", record.instruction().id(),
                          record.instruction().chained() > 0 ? ", chained to the last" : "",
                          record.instruction().goal_digest() != 0 ? ", with a goal image" : "",
-                         record.instruction().text());
+                         record.instruction().text(), describe_task(record.instruction()));
     case Record::kRefusals:
       return describe_refusals(record.refusals());
     case Record::kAnchor:
@@ -152,6 +152,10 @@ std::string describe(const Record& record, const Boot& boot) {
       break;
   }
   return "a record that only a later release can read";
+}
+
+std::string describe_task(const Instruction& instruction) {
+  return instruction.task().empty() ? "" : fmt::format(", for task {:?}", instruction.task());
 }
 
 std::string describe(const Orders::Order& order) {

@@ -20,6 +20,8 @@ std::string describe(const Record& record, const Boot& boot);
 // Each after a comma.
 using NamedValues = google::protobuf::RepeatedPtrField<NamedValue>;
 std::string describe(const NamedValues& values);
+// After a comma, the caller's own id, if there is one.
+std::string describe_task(const Instruction& instruction);
 std::string describe(const Orders::Order& order);
 std::string describe(const Damage& damage);
 std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);

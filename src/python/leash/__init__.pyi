@@ -63,6 +63,14 @@ class TaskStatus:
     def state(self) -> TaskState: ...
     @property
     def reason(self) -> str: ...
+    @property
+    def name(self) -> str: ...
+
+class Halt:
+    @property
+    def code(self) -> str: ...
+    @property
+    def sentence(self) -> str: ...
 
 class OpenTask:
     @property
@@ -71,6 +79,8 @@ class OpenTask:
     def instruction(self) -> str: ...
     @property
     def priority(self) -> float: ...
+    @property
+    def name(self) -> str: ...
 
 class Answer:
     """What the model said with a plan that the robot admitted."""
@@ -84,6 +94,8 @@ class Answer:
     def values(self) -> dict[str, float]: ...
     @property
     def done(self) -> bool: ...
+    @property
+    def task_name(self) -> str: ...
 
 class Base:
     """Native code drives it, so a busy interpreter cannot make it late. See docs/bases.md."""
@@ -133,18 +145,23 @@ class Robot:
         """
     def odometry(self) -> Odometry | None:
         """The keeper's latest. None until it has reported, once closed, and for any other base."""
-    def set_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+    def set_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0,
+                 name: str = "") -> int:
         """Drops every other task, and brakes. An empty instruction parks the robot."""
     def set_instruction(self, text: str) -> None: ...
-    def queue_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+    def queue_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0,
+                   name: str = "") -> int:
         """It begins when those before it have ended, with no stop between."""
-    def insert_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+    def insert_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0,
+                    name: str = "") -> int:
         """It begins now. The one that it interrupts is next."""
     def cancel_task(self, task: int) -> bool:
         """False if it has ended already."""
     def finish_task(self, task: int) -> None:
         """Does nothing unless it is the current one."""
     def set_priority(self, task: int, priority: float) -> None: ...
+    def find_task(self, name: str) -> int:
+        """The first open task with that name, or else the last that ended, or else 0."""
     def task_status(self, task: int) -> TaskStatus: ...
     def tasks(self) -> list[OpenTask]:
         """The current one first."""
@@ -167,6 +184,8 @@ class Robot:
     def clear_fault(self) -> None:
         """Ends the halt of a base that ran faster than it was told. No restart does."""
     def state(self) -> State: ...
+    def halt(self) -> Halt | None:
+        """Why it is halted or held. A parked robot may have a reason too."""
     def reload_key(self) -> None:
         """Takes a rotated key from the same file. On RuntimeError the old key stays."""
 

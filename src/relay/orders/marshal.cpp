@@ -51,22 +51,23 @@ void Marshal::on_news(Instant now, RobotLink& robot, const wire::OrderNews& news
 }
 
 void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark) {
-  robot.orders.says_held = mark.held();
-  robot.orders.slowing = mark.slowing();
-  robot.orders.fault = mark.fault();
-  replica_.on_mark(now, robot.orders, mark, false);
+  if (replica_.on_mark(robot.orders, mark)) {
+    robot.orders.says_held = mark.held();
+    robot.orders.slowing = mark.slowing();
+    robot.orders.fault = mark.fault();
+  }
   replica_.serve(now, robot.orders, robot.channel);
 }
 
 void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
-  if (!offer.has_orders()) return;
-  replica_.on_mark(now, server.orders, offer.orders(), true);
+  if (offer.has_orders()) replica_.on_mark(server.orders, offer.orders());
+  replica_.on_server_heard(now, server.orders);
   replica_.serve(now, server.orders, server.channel);
 }
 
 void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& news) {
   replica_.on_news(now, server.orders, news);
-  replica_.on_mark(now, server.orders, news.mark(), true);
+  replica_.on_mark(server.orders, news.mark());
   follow(now);
 }
 
@@ -133,7 +134,8 @@ Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& or
   if (own.speaks) {
     if (own.has < arrival.version) return Answering::UNHEARD;
     const bool restrains = orders::holds(order) || order.kind() == wire::Order::LIMIT;
-    return restrains && own.slowing ? Answering::SLOWING : Answering::OBEYS;
+    const bool uncleared = order.kind() == wire::Order::CLEAR && own.fault != 0;
+    return (restrains && own.slowing) || uncleared ? Answering::SLOWING : Answering::OBEYS;
   }
   if (!orders::holds(order)) return Answering::TOO_OLD;
   if (!robot.attached() || robot.heard() - kLastPlanStarts < arrival.at) return Answering::UNHEARD;

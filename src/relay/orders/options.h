@@ -13,10 +13,9 @@ namespace leash::relay {
 enum class CatchUp : std::uint8_t {
   // The other relays', or else that of robots and servers. None, if it finds no trace of any order.
   kAnyone,
-  // Only the other relays'. No failure of any number of nodes can then make it steer without a
-  // confirmed order. It is off by default, since a relay that starts while all others are down
-  // would stand even where no order was ever given. Turn it on where a missed hold is worse than a
-  // standing fleet (journal/orders.md).
+  // Only the other relays', so nothing rests on servers' disks. It is off by default, since a relay
+  // that starts while all others are down would stand even where no order was ever given. Turn it
+  // on where a missed hold is worse than a standing fleet (journal/orders.md).
   kRelays,
   kAlone,  // There are no others, whatever it remembers.
 };

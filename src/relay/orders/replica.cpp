@@ -18,6 +18,10 @@ constexpr Duration kRetiredAfter = 24h;
 
 }  // namespace
 
+bool Replica::Peer::is_here(Instant now) const {
+  return link != LinkId{} && now - heard < kPeerSilence;
+}
+
 Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh)
     : name_(std::move(name)), options_(std::move(options)), mesh_(mesh) {
   const wire::Kept kept = std::exchange(options_.kept, {});
@@ -133,14 +137,6 @@ std::optional<BookVersion> Replica::version_of(std::uint64_t digest) const {
   return version_ - (found - digests_.begin());
 }
 
-void Replica::read_mark(OrderParty& party, const wire::OrderMark& mark) const {
-  const std::optional<BookVersion> version = version_of(mark.digest());
-  party.speaks = true;
-  party.sure = mark.sure();
-  party.may_know_more = !version && party.taken != mark.digest();
-  party.has = std::max({party.has, version.value_or(0), version_of(mark.covers()).value_or(0)});
-}
-
 void Replica::on_peer(Instant now, LinkId link, const wire::OrderMark* mark) {
   const std::string& name = mesh_.name_at(link);
   if (name == name_ || (peers_.size() >= wire::kMaxRelays && !peers_.contains(name))) return;
@@ -169,7 +165,7 @@ void Replica::on_peer_news(Instant now, LinkId link, const wire::OrderNews& news
 
 void Replica::serve_peer(Instant now, Peer& peer) {
   wire::Channel* channel = mesh_.channel(peer.link);
-  if (channel == nullptr || !peer.speaks || now - peer.heard > kPeerSilence) return;
+  if (channel == nullptr || !peer.speaks || !peer.is_here(now)) return;
   peer.feed.serve(now, peer.mark.digest() != book_.digest(), edition_, *channel);
   // An operator tells each relay of a lift, so the history seldom has to follow the book.
   const bool lacks_history =
@@ -177,11 +173,19 @@ void Replica::serve_peer(Instant now, Peer& peer) {
   peer.history_feed.serve(now, lacks_history && history_.digest() != 0, history_news_, *channel);
 }
 
-void Replica::on_mark(Instant now, OrderParty& party, const wire::OrderMark& mark, bool server) {
-  read_mark(party, mark);
-  if (sure_) return;
-  has_witness_ |= mark.sure() && version_of(mark.digest()) > BookVersion{0};
-  if (server && (party.may_know_more || quiet_since_ == kNever)) quiet_since_ = now;
+bool Replica::on_mark(OrderParty& party, const wire::OrderMark& mark) {
+  const std::optional<BookVersion> version = version_of(mark.digest());
+  const BookVersion has = std::max(version, version_of(mark.covers())).value_or(0);
+  party.speaks = true;
+  party.sure = mark.sure();
+  party.may_know_more = !version && party.taken != mark.digest();
+  party.has = std::max(party.has, has);
+  has_witness_ |= mark.sure() && version > BookVersion{0};
+  return party.has == has;
+}
+
+void Replica::on_server_heard(Instant now, const OrderParty& server) {
+  if (server.may_know_more || quiet_since_ == kNever) quiet_since_ = now;
 }
 
 void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& news) {
@@ -210,11 +214,11 @@ void Replica::review(Instant now) {
   bool behind = false;
   bool heard_all = mesh_.unanswered_seeds().empty();
   for (const Peer& peer : std::views::values(peers_)) {
-    const bool is_heard = peer.link != LinkId{};
+    const bool is_heard = peer.is_here(now);
     const bool is_known = is_heard && version_of(peer.mark.digest()).has_value();
     vouched |= is_known && peer.mark.sure();
     heard_all &= is_known;
-    behind |= is_heard && !is_known && now - peer.heard < kPeerSilence;
+    behind |= is_heard && !is_known;
   }
   if (behind && quiet_since_ != kNever) quiet_since_ = now;
   const bool strict = options_.catch_up == CatchUp::kRelays;
@@ -230,9 +234,7 @@ void Replica::review(Instant now) {
 // A relay that is alone forgets nobody, or it would come to confirm orders from one disk.
 void Replica::forget_old_peers(Instant now) {
   for (Peer& peer : std::views::values(peers_)) peer.heard = std::min(peer.heard, now);
-  const auto is_here = [&](const Peer& peer) {
-    return peer.link != LinkId{} && now - peer.heard < kPeerSilence;
-  };
+  const auto is_here = [&](const Peer& peer) { return peer.is_here(now); };
   const auto is_retired = [&](const auto& entry) {
     return options_.catch_up == CatchUp::kAlone
                ? !is_here(entry.second)
@@ -260,13 +262,13 @@ std::vector<Holder> Replica::holders(Instant now, BookVersion version) const {
   all[name_].set_state(state_of(saved_));
   bool all_here = true;
   for (const auto& [name, peer] : peers_) {
-    const bool is_here = peer.link != LinkId{} && now - peer.heard < kPeerSilence;
+    const bool is_here = peer.is_here(now);
     const Holder::State state = peer.speaks ? state_of(peer.mark.saved()) : Holder::TOO_OLD;
     all[name].set_state(is_here ? state : Holder::UNHEARD);
     all_here &= is_here;
   }
   // Otherwise these are likely the same relays again.
-  if (all_here) {
+  if (all_here && options_.catch_up != CatchUp::kAlone) {
     for (const std::string& seed : mesh_.unanswered_seeds()) all[seed];
   }
   for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {

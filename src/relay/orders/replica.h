@@ -26,8 +26,9 @@ class Replica {
     on_peer(now, link, hello.has_orders() ? &hello.orders() : nullptr);
   }
   void on_peer_news(Instant now, LinkId link, const wire::OrderNews& news);
-  // From a robot or server.
-  void on_mark(Instant now, OrderParty& party, const wire::OrderMark& mark, bool server);
+  // From a robot or server. False if a later mark has overtaken this one.
+  bool on_mark(OrderParty& party, const wire::OrderMark& mark);
+  void on_server_heard(Instant now, const OrderParty& server);
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
   void serve(Instant now, OrderParty& party, wire::Channel& channel);
 
@@ -57,6 +58,8 @@ class Replica {
     Instant heard = kNever;
     wire::OrderMark mark;
     Feed history_feed;
+
+    [[nodiscard]] bool is_here(Instant now) const;
   };
 
   void on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
@@ -68,7 +71,6 @@ class Replica {
   void serve_peer(Instant now, Peer& peer);
   void review(Instant now);
   void forget_old_peers(Instant now);
-  void read_mark(OrderParty& party, const wire::OrderMark& mark) const;
   [[nodiscard]] std::optional<BookVersion> version_of(std::uint64_t digest) const;
   [[nodiscard]] wire::Edition edition() const;
   [[nodiscard]] wire::OrderMark mark() const;

@@ -346,7 +346,7 @@ Rules::Verdict Rules::review(Instant now) {
   return verdict;
 }
 
-std::string Rules::state() const {
+std::string Rules::state(std::string_view halt_code, std::string_view halt) const {
   Json restraints = Json::array();
   for (const orders::Restraint& one : set_->all()) {
     const orders::SourceRules& rules = rules_of(one.key.source);
@@ -364,6 +364,7 @@ std::string Rules::state() const {
        {"speed_limit", limit_um_s == guard::kNoSpeedLimit ? Json() : Json(limit_um_s / 1e6)},
        {"held", held},
        {"stopped", stopped},
+       {"halt", halt.empty() ? Json() : Json{{"code", halt_code}, {"text", halt}}},
        {"catching_up", !attention_.sure()},
        {"parked", instructions_.is_parked()},
        {"tasks_id", id_of(instructions_)},

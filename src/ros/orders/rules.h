@@ -87,7 +87,8 @@ class Rules {
   // Call it several times a second, and after each of the above.
   Verdict review(Instant now);
   // What stands, whose it is and what names it, as JSON.
-  [[nodiscard]] std::string state() const;
+  [[nodiscard]] std::string state(std::string_view halt_code = {},
+                                  std::string_view halt = {}) const;
   // A stop stands that 0.4.0 knows only as one by hand on that topic.
   [[nodiscard]] bool is_marked(std::size_t index) const;
   // Who gave which order, if that should be saved now.

@@ -204,3 +204,24 @@ def test_only_an_operators_key_that_is_not_revoked_gives_orders(site):
     assert wait_for(lambda: desk.run("list", "--timeout", 1).returncode == 5, 10)
     site.issue("day-shift", "operator")
     assert order in desk.run("list", key="day-shift.key").stdout
+
+
+def test_a_task_keeps_its_callers_id_and_a_halt_has_a_code(site):
+    serve(site)
+    robot = site.robot(task="")
+    robot.do("names = []; robot.on_answer(lambda answer: names.append(answer.task_name))")
+    robot.do("robot.queue_task('go', name='order-1'), robot.queue_task('go on', name='order-2')")
+    robot.drives()
+    assert robot.do("names[0], robot.halt()") == ["order-1", None]
+    assert robot.do("robot.cancel_task(robot.find_task('order-2'))")
+    assert not robot.do("robot.cancel_task(robot.find_task('order-3'))")
+    assert robot.do("[task.name for task in robot.tasks()]") == ["order-1"]
+    assert robot.do("robot.task_status(robot.find_task('order-2')).name") == "order-2"
+    assert "over the limit" in robot.do(
+        "robot.task_status(robot.insert_task('go', name='x' * 129)).reason")
+    robot.do("robot.set_local_stop(True)")
+    assert wait_for(lambda: robot.do("robot.halt() and robot.halt().code") == "local_stop", 10)
+    assert wait_for(
+        lambda: '"hindrance_code": "local_stop"' in site.status("--json", "--all").stdout, 10)
+    robot.exit()
+    assert '"go", for task "order-1"' in site.leash("log", "show", robot.log).stdout

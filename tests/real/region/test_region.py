@@ -215,3 +215,32 @@ def test_keys_that_would_widen_or_narrow_a_node_by_mistake_are_refused(make_site
     shutil.copy(hub.folder / "region/a.toml", hub.folder / "region/d.toml")
     keys("site", "region/d.toml", "--name", "d")
     assert "the same secret" in keys("issue", "region", "zone")
+
+
+def test_one_order_holds_every_site_and_names_one_that_it_misses(make_region):
+    region = make_region("leeds", "york")
+    region.pool(2)
+    leeds, york = (site.robot().drives() for site in region.sites.values())
+    region.keys("issue", "region", "desk", "--role", "operator")
+
+    def order(*words, exit=0):
+        done = region.hub.leash("order", *words, "--key", "desk.key", "--json")
+        assert done.returncode == exit, done.stderr
+        return json.loads(done.stdout)
+
+    everywhere = order("hold", "--all", "--why", "recall", "--wait")
+    local = order("hold", "--site", "york", "--why", "flood", "--wait")
+    assert (everywhere["obeying"], local["obeying"]) == (
+        ["leeds/robot-1", "york/robot-1"], ["york/robot-1"])
+    assert stands(leeds) and stands(york)
+    assert [one["in_force_at"] for one in order("list")] == [["leeds", "york"], ["york"]]
+    assert wait_for(lambda: [one["obeying"] for one in region.status()["orders"]] == [2, 1], 20)
+    order("lift", everywhere["id"])
+    leeds.drives()
+    assert york.do("v") == 0
+
+    for relay in region.sites["york"].relays:
+        relay.kill()
+    missed = order("hold", "--all", "--why", "again", "--timeout", 2, exit=5)
+    assert missed["problems"][0].startswith("at york, no relay answered")
+    assert stands(leeds)

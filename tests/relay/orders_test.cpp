@@ -1,0 +1,176 @@
+// Relays and an operator, in virtual time. tests/search has whole fleets under orders.
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "host/relay/order_seals.h"
+#include "orders/messenger.h"
+#include "relay/relay.h"
+#include "rig/switchboard.h"
+
+namespace leash::relay {
+namespace {
+
+using Holder = orders::Findings::Holder;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Orders : public testing::Test {
+ protected:
+  struct Host {
+    rig::Port* port = nullptr;
+    wire::Kept disk;
+    std::optional<Relay> relay;
+  };
+
+  Orders() { desk_.plug(messenger_); }
+
+  void start(const std::string& name, std::vector<std::string> seeds,
+             CatchUp catch_up = CatchUp::kAnyone) {
+    Host& host = hosts_[name];
+    if (host.port == nullptr) host.port = &board_.add(name, wire::Role::kRelay);
+    Options options{.name = name, .address = name, .relays = std::move(seeds)};
+    options.orders = {catch_up, host.disk};
+    options.orders.save = [this, &host](const wire::Kept& kept, std::uint64_t digest) {
+      host.disk = kept;
+      board_.after(1ms, [&host, digest] { host.relay->on_orders_saved(digest, {}); });
+    };
+    options.orders.is_genuine = std::bind_front(&host::OrderSeals::is_genuine, seals_);
+    host.port->plug(host.relay.emplace(board_.now(), options, *host.port, ++boots_));
+  }
+
+  orders::Findings run(orders::Errand errand) {
+    messenger_.begin(board_.now(), std::move(errand));
+    EXPECT_TRUE(board_.run_until([&] { return messenger_.done(); }));
+    messenger_.hang_up();
+    return messenger_.findings().at(0);
+  }
+
+  static wire::Order hold(const std::string& by = "desk") {
+    wire::Order order;
+    order.mutable_given()->set_by(by);
+    order.mutable_given()->set_why("a test");
+    return order;
+  }
+
+  orders::Findings lift_the_last() {
+    wire::History::Entry entry;
+    *entry.mutable_order() = *messenger_.errand().give;
+    *entry.mutable_lifted() = entry.order().given();
+    return run({.lift = entry});
+  }
+
+  OrdersView view(const std::string& name) { return hosts_[name].relay->view(board_.now()).orders; }
+
+  rig::Switchboard board_;
+  const host::OrderSeals seals_{io::new_keyring()};
+  std::map<std::string, Host> hosts_;
+  std::uint64_t boots_ = 0;
+  rig::Port& desk_ = board_.add("desk", wire::Role::kOperator);
+  orders::Messenger messenger_{{{"", {"a", "b"}}}, desk_};
+};
+
+TEST_F(Orders, DelayNoRelayWhereNoneWasEverGiven) {
+  start("a", {"b"});
+  EXPECT_FALSE(view("a").catching_up);
+  EXPECT_FALSE(run({.give = hold()}).durable());
+  EXPECT_FALSE(view("a").catching_up);
+}
+
+TEST_F(Orders, AreNotConfirmedAloneByARelayThatRemembersAnother) {
+  start("a", {});
+  start("b", {"a"});
+  board_.run_for(1s);
+  EXPECT_THAT(run({.give = hold()}).relays_that_are(Holder::SAVED), ElementsAre("a", "b"));
+  hosts_["b"].port->unplug();
+  start("a", {});
+  const orders::Findings found = run({.give = hold()});
+  EXPECT_FALSE(found.durable());
+  EXPECT_THAT(view("a").awaited, ElementsAre("b"));
+  EXPECT_TRUE(lift_the_last().refused);
+
+  start("a", {"b"}, CatchUp::kAlone);
+  EXPECT_TRUE(run({.give = hold()}).durable());
+  EXPECT_FALSE(view("a").catching_up);
+}
+
+TEST_F(Orders, ReachARelayThatJoinsLaterWithTheirHistory) {
+  start("a", {});
+  EXPECT_TRUE(run({.give = hold()}).durable());
+  EXPECT_TRUE(lift_the_last().durable());
+  run({.give = hold()});
+  start("b", {"a"}, CatchUp::kRelays);
+  EXPECT_TRUE(view("b").catching_up);
+  board_.run_for(2s);
+  EXPECT_FALSE(view("b").catching_up);
+  EXPECT_EQ(view("b").in_force.size(), 1);
+  EXPECT_EQ(hosts_["b"].disk.history().entries_size(), 1);
+}
+
+TEST_F(Orders, LeaveNoGapsInTheIdsWhicheverRelayAnswersFirst) {
+  start("a", {"b"});
+  start("b", {"a"});
+  for (int i = 0; i < 100; ++i) {
+    hosts_[i % 2 == 0 ? "a" : "b"].port->hold_until(board_.now() + 30ms);
+    ASSERT_TRUE(run({.give = hold()}).durable());
+    ASSERT_TRUE(lift_the_last().durable());
+  }
+  const wire::Book& book = hosts_["a"].disk.sites(0).edition().book();
+  EXPECT_EQ(book.lifted_size(), 2);
+  EXPECT_LT(book.ByteSizeLong(), 30);
+}
+
+TEST_F(Orders, CannotBeSignedWithAnothersName) {
+  start("a", {});
+  const orders::Findings found = run({.give = hold("day-shift")});
+  EXPECT_TRUE(found.refused && !found.durable());
+  EXPECT_THAT(found.troubles, ElementsAre(HasSubstr("signs only as desk")));
+}
+
+TEST_F(Orders, ThatFillTheBookLeaveRoomForAHold) {
+  start("a", {});
+  wire::Order limit = hold();
+  limit.set_kind(wire::Order::LIMIT);
+  limit.set_limit_um_s(1);
+  limit.mutable_robots()->add_names(std::string(12'240, 'x'));
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(run({.give = limit}).durable());
+  limit.mutable_robots()->set_names(0, std::string(200, 'x'));
+  EXPECT_THAT(run({.give = limit}).troubles, ElementsAre(HasSubstr("leaves no room")));
+  limit.set_kind(wire::Order::HOLD);
+  EXPECT_TRUE(run({.give = limit}).durable());
+}
+
+TEST_F(Orders, AreLiftedThroughARobotOnlyUnderARelaysSeal) {
+  start("a", {});
+  orders::Book book = run({.give = hold()}).book;
+  const wire::Order order = *messenger_.errand().give;
+  book.lift(order.id());
+  wire::Edition edition;
+  *edition.mutable_book() = book.message();
+
+  rig::Port& port = board_.add("robot", wire::Role::kRobot);
+  orders::Messenger deaf({}, port);
+  port.plug(deaf);
+  wire::Channel robot(port, port.dial("a"));
+  board_.run_for(100ms);
+  const auto carry = [&](const host::OrderSeals& seals) {
+    wire::Envelope message;
+    message.mutable_order_news()->mutable_mark()->set_digest(++boots_);
+    wire::SealedEdition& sealed = *message.mutable_order_news()->add_editions();
+    sealed.set_edition(edition.SerializeAsString());
+    sealed.set_seal(seals.seal(sealed.edition()));
+    robot.send(message);
+    board_.run_for(100ms);
+    return view("a").in_force.size();
+  };
+  wire::Envelope request;
+  request.mutable_order_request()->set_number(1);
+  *request.mutable_order_request()->mutable_lift()->mutable_order() = order;
+  request.mutable_order_request()->mutable_lift()->mutable_lifted()->set_by("robot");
+  robot.send(request);
+  EXPECT_EQ(carry(host::OrderSeals(io::new_keyring())), 1);
+  EXPECT_EQ(carry(seals_), 0);
+}
+
+}  // namespace
+}  // namespace leash::relay

@@ -1,0 +1,68 @@
+// Simulated fleets under orders, and the judge of those.
+#include <gmock/gmock.h>
+
+#include "lab/search/order_judge.h"
+#include "lab/search/search.h"
+#include "sim/simulated.h"
+
+namespace leash::search {
+namespace {
+
+const std::string kOrderedFleet = R"(
+  warmup_s = 0
+  duration_s = 24
+  limits = {expire_after_ms = 1500}
+  relays = {count = 2}
+  robots = [{count = 6, frame_kb = 1}]
+  servers = [{count = 8, tail_share = 0}]
+  [[orders]]
+  verb = "hold"
+  target = "pickers:0-2"
+  at_s = 5
+)";
+
+std::string outage(std::string_view kind, std::string_view target, int at_s, int for_s) {
+  return fmt::format("[[faults]]\nkind = '{}'\ntarget = '{}'\nat_s = {}\nfor_s = {}\n", kind,
+                     target, at_s, for_s);
+}
+
+bool drove(const sim::Simulated& run, int robot, Duration from, Duration to) {
+  return std::ranges::any_of(run.records().read(fmt::format("pickers:{}", robot)).value().motors,
+                             [&](const records::Motor& row) {
+                               return row.source == records::Source::kPlan && from <= row.at &&
+                                      row.at < to;
+                             });
+}
+
+TEST(OrderedFleet, BrakesWithinATenthOfASecondAndDrivesOnOnceLifted) {
+  const sim::Simulated run(kOrderedFleet + "for_s = 10\n");
+  EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()), "");
+  for (int robot = 0; robot < 6; ++robot) {
+    EXPECT_TRUE(drove(run, robot, 0s, 5s) && drove(run, robot, 15s, 18s));
+    EXPECT_EQ(drove(run, robot, 5100ms, 15s), robot > 2);
+  }
+}
+
+TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
+  for (const std::string_view keeper : {"relays:0", "pool", "pickers"}) {
+    std::string text = kOrderedFleet + outage("kill", "relays:1", 7, 30);
+    for (const std::string_view nodes : {"relays:0", "pool", "pickers"}) {
+      text += outage(nodes == keeper ? "power_loss" : "wipe", nodes, 7, 1);
+    }
+    const sim::Simulated run(text);
+    EXPECT_FALSE(drove(run, 0, 5100ms, 24s)) << keeper;
+    // With its own disk alone, a relay cannot tell that it has missed nothing.
+    EXPECT_EQ(drove(run, 5, 8s, 16s), keeper != "relays:0") << keeper;
+  }
+}
+
+TEST(OrderTrial, IsAValidScenario) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    const auto scenario = lab::parse_scenario(draw_trial(seed, Property::kOrders).text());
+    ASSERT_TRUE(scenario) << seed << ": " << scenario.error().message;
+    EXPECT_FALSE(scenario->orders.empty());
+  }
+}
+
+}  // namespace
+}  // namespace leash::search
