@@ -7,6 +7,8 @@
 #include "orders/messenger.h"
 #include "relay/relay.h"
 #include "rig/switchboard.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
 
 namespace leash::relay {
 namespace {
@@ -138,6 +140,41 @@ TEST_F(Orders, ThatFillTheBookLeaveRoomForAHold) {
   EXPECT_THAT(run({.give = limit}).troubles, ElementsAre(HasSubstr("leaves no room")));
   limit.set_kind(wire::Order::HOLD);
   EXPECT_TRUE(run({.give = limit}).durable());
+}
+
+// The rig's robot takes no part in orders, like one of 0.4.0.
+TEST_F(Orders, HoldARobotThatKnowsNoneByGivingItNoPlans) {
+  using Answering = orders::Findings::Robot;
+  start("a", {});
+  rig::TestServer server(board_, {.name = "gpu", .relays = {"a"}});
+  server.warm_up();
+  rig::TestRobot robot(board_, "old", {.expire_after = 1500ms}, {"a"});
+  robot.frame_period = 66'667us;
+  robot.pilot().set_instruction(board_.now(), "go");
+  const auto drives = [&] {
+    const std::uint64_t before = robot.pilot().tally().driven_um;
+    board_.run_for(5s);
+    return robot.pilot().tally().driven_um > before;
+  };
+  const auto answer_to = [&](const wire::Order& order) {
+    return run({.give = order, .roll_call = order, .wait = true}).robots.at("old").state();
+  };
+  EXPECT_TRUE(drives());
+  wire::Order order = hold();
+  order.set_kind(wire::Order::LIMIT);
+  order.set_limit_um_s(1);
+  EXPECT_EQ(answer_to(order), Answering::TOO_OLD);
+  EXPECT_TRUE(drives());
+
+  order = hold();
+  for (const float at : {-999.F, -999.F, 999.F, -999.F, 0.F, 999.F})
+    order.mutable_robots()->add_area(at);
+  for (const wire::Order& each : {hold(), order}) {
+    EXPECT_EQ(answer_to(each), Answering::OBEYS);
+    EXPECT_FALSE(drives());
+    lift_the_last();
+    EXPECT_TRUE(drives());
+  }
 }
 
 TEST_F(Orders, AreLiftedThroughARobotOnlyUnderARelaysSeal) {
