@@ -90,7 +90,8 @@ def run(folder: Path, robots: int, port: int, holds: int) -> None:
                   BUILD / "leash", "server")
         for i, key in enumerate([key_for(f"picker-{i}", "robot") for i in range(robots)]):
             start(f"picker-{i}", f'{key}hardware = "pretend"\n[log]\nfolder = "logs/{i}"\n'
-                  "keep_days = 1\nimages_mb = 0\n", BUILD / "bench/robot_cost/library_robot")
+                  "keep_days = 1\nimages_mb = 0\n[limits]\nbase_timeout_ms = 40\n"
+                  "expire_after_ms = 1500\n", BUILD / "bench/robot_cost/library_robot")
         time.sleep(5)
         for _ in range(holds):
             now = time.time()
@@ -101,7 +102,7 @@ def run(folder: Path, robots: int, port: int, holds: int) -> None:
             time.sleep(2)
         status = json.loads(leash(folder, "status", *relays, "--json", check=False))
         print(f"between holds, the fleet drove {status['metres_per_s']} m/s")
-    logs = [holds_in(log) for log in folder.glob("logs/*[0-9]")]
+    logs = [holds_in(folder / f"logs/{i}") for i in range(robots)]
     for name, (at, took) in began.items():
         report(f"durable after {1e3 * took:.0f} ms", [log.get(name, math.inf) - at for log in logs])
 

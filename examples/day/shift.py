@@ -89,7 +89,8 @@ class ControlRoom:
             self.cluster.kill(name)
         self.cluster.add_relays()
         self.cluster.start_robot(CRASHING)
-        robot = self.wait_until("they are back", lambda now: now[CRASHING]["boot"] != boot)[CRASHING]
+        back = self.wait_until("they are back", lambda robots: robots[CRASHING]["boot"] != boot)
+        robot = back[CRASHING]
         expect(robot["driven_m"] == 0 and "fire drill" in robot["restraints"], "a hold was lost")
         self.orders.lift(drill["id"], why="all are back inside")
         self.see_it_drive(CRASHING, "the drill is over")

@@ -118,10 +118,10 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
     if (others.empty()) continue;
     findings.push_back(
         {Level::kWarning, "order_not_obeyed",
-         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}. Robots of "
-                     "0.4.0 obey only holds.",
+         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}.{}",
                      orders::id_text(*order), as_text(orders::describe_action(*order)),
-                     counted(others.size(), "robot"), first_of(others))});
+                     counted(others.size(), "robot"), first_of(others),
+                     orders::holds(*order) ? "" : " Robots of 0.4.0 obey only holds.")});
   }
   return findings;
 }
