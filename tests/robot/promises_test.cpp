@@ -163,6 +163,7 @@ class History : public Piloted {
     board.run_for(pilot.lease_end(captured) - 10ms - board.now());
     offer(plan(300ms));
     robot.freeze_before_sending(up_to(kTickPeriod));
+    robot.loses_renewals = random_.chance(0.5);
   }
 
   void stall_each_write() {
