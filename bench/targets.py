@@ -259,9 +259,9 @@ EASED = {"stop_within_m": 0.15}
 EXPIRIES_MS = [500, 550, 600, 650, 700, 750, 800, 900, 1000, 1200, 1500]
 
 ROWS: dict[str, Row] = {
-    "empty": alone(varied("empty"), metres_per_server_s=0.22, wait_max_s=18.8, jolts_per_m=None),
+    "empty": alone(varied("empty"), metres_per_server_s=0.252, wait_max_s=19, jolts_per_m=4.4),
     "strict-board": alone(varied("strict-board"),
-                          metres_per_server_s=0.075, wait_max_s=46, jolts_per_m=None),
+                          metres_per_server_s=0.098, wait_max_s=34, jolts_per_m=6.5),
     "eased-empty": alone(varied("empty", limits=EASED), metres_per_server_s=0.23, wait_max_s=18,
                          jolts_per_m=1.5, unleased_share=0.333),
     "eased-strict-board": alone(varied("strict-board", limits=EASED), metres_per_server_s=0.12,

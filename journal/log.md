@@ -1,5 +1,7 @@
 # The log's files
 
+Area: logs. Status: current.
+
 [write-ahead-schedule.md](write-ahead-schedule.md) says what is logged and when. This is about how it
 is stored and read.
 
@@ -35,7 +37,7 @@ loop device. Counts are from the device's own statistics; medians are of three n
 
 `fallocate` gets nearly all of the gain, and writing zeros ahead would hold up a plan. The real writer
 went from 2.94, 1.42 and 1.46 ms a record to 0.97, 0.85 and 0.93 (`power_cut`, alternating). No SD card
-was measured.
+was measured. Zeros are now written 32 kB ahead as well, [for the card's sake](bugs/card-wear-understated.md).
 
 The first measurement showed no gain at all: 0.44, 0.46 and 0.43 ms with 400 writers. That machine's
 file system has no journal, so a new size costs it no commit. We had decided against reserving on that

@@ -1,5 +1,7 @@
 # Milliseconds on a real board
 
+Area: guard. Status: replaced by slack.md and blend-and-renewal.md.
+
 ## The problem
 
 A board with a 35 ms camera, a 10 ms sync and a jittery radio drove a third as far as an ideal one.

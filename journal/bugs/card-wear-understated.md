@@ -8,6 +8,19 @@ Area: logs. Status: fixed.
 
 **Cause.** The figure counted records. At ten plans a second those are 190 MB a day, their syncs make that 8 GB, and the ring of images adds 22.
 
-**Fix.** Only the words: `docs/logs.md` has the table, and `bench/card_writes.py` measures it. Three runs gave 28.6, 29.9 and 30.5 GB.
+**Fix.** `docs/logs.md` has the table, and `bench/card_writes.py` measures it. With no images, at about ten plans a second on a busy machine:
 
-**What is left.** The writes themselves. An image for each admitted plan is the largest part, and keeping only a few a second would be the first thing to try.
+| | GB a day |
+| --- | --- |
+| a sync for each schedule, and another for its `Started` | 8.1 |
+| [one sync for each plan](../blend-and-renewal.md) | 5.3 |
+| and zeros written 32 kB ahead | 4.1 |
+| the floor: one block of 4 kB for each plan | 3.4 |
+
+The first write to each block of an `fallocate` costs a commit of ext4's journal, so the zeros take eight blocks at once. Zeroing the whole reserve of
+256 kB was not tried, since on a card it would hold up a plan.
+
+`images_gb_a_day` gives the images a budget. At 2, a robot sent 4.9 GB a day in all, against 20. The budget accrues evenly, since one that ran out at noon would leave
+the afternoon's incidents with no image. Nothing is saved across a restart, so a robot that keeps crashing gains nothing.
+
+**What is left.** No real card was measured, and images have no budget by default.

@@ -1,5 +1,7 @@
 # Drawn fleets that recovered too slowly
 
+Area: pacing. Status: open.
+
 **Found by** the simulator's search, and the outside check. Each had a cause of its own.
 
 | seed | showed | cause | fix, and test |
@@ -33,3 +35,13 @@ Of the search's seeds 7000 to 8199, four fail, and none has been traced. 7401 an
 
 Since the search draws bases and holds, a seed gives another fleet. Seeds 7110, 7336, 7401, 7622 and 830083 then passed, which mends nothing:
 their fleets can still be had from `leash sim --replay` at 789b00b. The script has seeds that fail now. So do 9070, and 882180 for `useless-servers`.
+
+## Two that an earlier prototype of the blend seemed to cause
+
+Seeds 636 and 821 of 0.4.0's search showed lasting slowness with that prototype. Each fleet was then run on 40 seeds, with and without its faults.
+The ratio of its last five seconds' driving, which must be 0.6, does not depend on [the blend](../blend-and-renewal.md).
+
+| fleet | mean ratio, before and after | cause |
+| --- | --- | --- |
+| 636 | 0.62, 0.60 | Its rows cost nothing, so its pace grows with its batches for over 45 s. The faults set that growth back: 13 s after them, plans drive 13% of the ticks, and 13 s after a cold start, 17%. With no batches the ratio is 1.05. These runs still had the known row. |
+| 821 | 1.23, 1.22 | No fault lasts. One of its three robots gets far less from a call than the others, and its turn can fill the last five seconds. So about one seed in six fails. |
