@@ -41,6 +41,7 @@ from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
 from draw import draw
 from field import FLEETS, check_field
+from doctored_joins import JOIN_CASES
 from doctored_timeouts import TIMEOUT_CASES
 from findings import Findings
 from judge import judge
@@ -54,6 +55,7 @@ ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
 # The cases for other scenarios, and the robot whose records they spoil.
 DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
+            HERE / "scenarios/joins.toml": (JOIN_CASES, "pickers:0"),
             HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}
 SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
 REAL = ("run", "deployed", "upgrade", "field", "orders", "python", "models", "served",

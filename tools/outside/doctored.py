@@ -3,6 +3,7 @@
 import csv
 import json
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 
 from beat import BRIEF_STALL
@@ -27,12 +28,13 @@ class Run:
             with (folder / f"{name}.csv").open(newline="", encoding="utf-8") as file:
                 reader = csv.DictReader(file)
                 self.tables[name], self.columns[name] = list(reader), list(reader.fieldnames or [])
-        self.rows = [row for row in self.tables["motors"] if row["robot"] == robot]
+        self.rows = [row for row in self.tables["motors"] if row["robot"] == robot and (
+            row["tick"] or row["source"] == "watchdog")]
         self.plan = [row for row in self.rows if row["source"] == "plan"][80]
         self.lease = [row for row in self.rows if row["frame"] == self.plan["frame"]]
         self.later = self.rows[self.rows.index(self.lease[-1]):]
-        self.brake = next(row for row in self.tables["motors"]
-                          if row["source"] == "brake" and float(row["v"]) > 0.3)
+        self.brake = next(row for last, row in pairwise(self.tables["motors"])
+                          if last["source"] == row["source"] == "brake" and float(row["v"]) > 0.3)
 
     def named(self, table: str, like: Row, *keys: str) -> list[Row]:
         return [row for row in self.tables[table]
@@ -184,7 +186,7 @@ CASES: Cases = [
     ("faults: not made as the scenario says",
      lambda run: run.drop(where(run, "faults", node="relays:0"))),
     ("form: bad row", lambda run: put([run.plan], v="nan")),
-    ("form: bad row", lambda run: put([run.plan], tick="")),
+    ("form: bad row", lambda run: put([run.brake], tick="")),
     ("form: no such robot", lambda run: put(run.of_plan("plans"), robot="ghost:0")),
     ("form: header", lambda run: run.columns["plans"].append(run.columns["plans"].pop(3))),
 ]

@@ -38,6 +38,7 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     motion.check_fresh(robot)
     motion.check_order(robot)
     motion.check_stops_and_bounds(robot)
+    motion.check_renewals(robot)
     motion.check_instructions(robot)
     check_envelope(robot)
     check_steering(robot)

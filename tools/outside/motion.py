@@ -14,6 +14,7 @@ STOP_US = 300_000
 SLACK_US = 1000  # What P4 gives or takes between two commands.
 EASED_TICKS = 14
 QUARTERS = 4
+PLAN_US = 2_000_000  # The fake model's steps.
 LONGEST_WAIT_US = 7700
 
 
@@ -35,7 +36,8 @@ def check_fresh(robot: Robot) -> None:
         # The base's first row of its own comes a tick after it began to brake.
         for row in robot.motors[lease.first + len(lease.rows):][:1]:
             age = row.t_us - TICK_US - lease.capture_us
-            if row.source == "watchdog" and age > limits.expire_us + PROMPT_US:
+            if (row.source == "watchdog" and age > limits.expire_us + PROMPT_US
+                    and last not in robot.renewed):
                 robot.broke("P1: the base kept a command past the expiry", row, f"{age} us")
 
 
@@ -65,6 +67,8 @@ def check_stops_and_bounds(robot: Robot) -> None:
     planned: Motor | None = None
     rolled_m, eased, left_out, lease_end_us, cut = 0.0, False, 0, 0, False
     for row, replaced_us in zip(robot.motors, robot.replaced_us):
+        if last in robot.renewed and (row.boot, row.tick) != (last.boot, last.tick + 1):
+            lease_end_us = robot.holds_us(last)
         if (last.v or last.w) and robot.rested_between(last, row):
             if planned and robot.rests_at(last) > on_run_clock(lease_end_us + STOP_US, planned):
                 robot.broke("P3: not at rest within 300 ms", last)
@@ -93,6 +97,9 @@ def check_stops_and_bounds(robot: Robot) -> None:
         left_out = left_out + quarters if row.source == "brake" else 0
         if sat_out or (quarters and left_out <= QUARTERS):
             fully_v, fully_w = row.v, row.w
+        if abs(row.v) < limit and (blend_us := _blend_us(robot, last, row)):
+            fully_v, fully_w, left_out = row.v, row.w, 0
+            lease_end_us += blend_us
         if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
             robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
         if limit == 0 and (row.source == "plan" or abs(row.w - fully_w) > ROUNDING):
@@ -119,13 +126,52 @@ def check_stops_and_bounds(robot: Robot) -> None:
         robot.broke("P3: left moving", last)
 
 
+def _blend_us(robot: Robot, last: Motor, row: Motor) -> int:
+    """How far into its tick the lease reaches, if the row is no faster than a brake from then."""
+    if ((last.source, row.source, last.tick + 1) != ("plan", "brake", row.tick)
+            or robot.limits.stop_within_m):
+        return 0
+    start_us = robot.tick_start(row) - PROMPT_US
+    ends_us = robot.expires_us(last)
+    steps_end_us = robot.records.captures.get((last.boot, last.frame), 0) + PLAN_US
+    if steps_end_us < ends_us:  # A plan that has outlasted its steps was slowed.
+        ends_us = min(ends_us, steps_end_us if steps_end_us > start_us else start_us + TICK_US)
+    left_us = ends_us - start_us
+    axes = list(zip((last.v, last.w), (row.v, row.w), robot.limits.axes))
+
+    def within(us: int) -> bool:
+        return all(speed * before >= 0 and abs(speed) <= abs(braked(before, us, axis)) + ROUNDING
+                   for before, speed, axis in axes)
+
+    fits = 0 < left_us < TICK_US + PROMPT_US and within(TICK_US - left_us) and not within(TICK_US)
+    return left_us if fits else 0
+
+
+def check_renewals(robot: Robot) -> None:
+    """A command between ticks changes no speed, and holds it only for a fresh and newer plan."""
+    limits = robot.limits
+    for last, row in robot.records.renewals:
+        capture_us = robot.records.captures.get((row.boot, row.frame), row.t_us)
+        if last.tick == NONE or (last.boot, last.v, last.w) != (row.boot, row.v, row.w):
+            robot.broke("P4: a renewal changed the speed", row)
+        elif last.source == "plan" and row.t_us > robot.expires_us(last):
+            robot.broke("P4: a renewal reached a base that was braking", row)
+        elif row.frame <= last.frame:
+            robot.broke("P2: a renewal for no newer frame", row)
+        elif not 0 < row.t_us - capture_us <= limits.accept_us or (
+                robot.holds_us(last) - PROMPT_US > robot.expires_us(row)):
+            robot.broke("P1: no fresh plan covers a renewal", row)
+        elif (row.boot, row.frame) not in robot.planned_frames:
+            robot.broke("P5: a renewal for no plan", row)
+
+
 def _slows(speed: float, following: float) -> bool:
     return not following or 0 < following / (speed or -following) < 1
 
 
 def _moved_until_us(robot: Robot, last: Motor, row: Motor) -> float:
-    """A base's own rows come every 20 ms, and a timeout leaves less than that to spare."""
-    if robot.limits.only_times_out and row.source == "watchdog":
+    """A base's own rows come every 20 ms, and a stop may have less than that to spare."""
+    if row.source == "watchdog":
         return row.t_us - max(0, row.run_us - robot.rests_at(last))
     return row.t_us
 

@@ -37,6 +37,8 @@ class Robot:
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []
         self.needless_fallbacks = 0
+        self.planned_frames = {plan[:2] for plan in records.plans}
+        self.renewed = {last for last, _ in records.renewals}
 
         for row in self.motors:
             if row.tick != NONE:
@@ -81,9 +83,13 @@ class Robot:
         return self._origins[row.boot] + row.tick * TICK_US
 
     def expires_us(self, row: Motor) -> int:
-        """When the base begins to brake from the last command of that row's plan."""
+        """The latest that the lease of that row's plan may end."""
         capture_us = self.records.captures.get((row.boot, row.frame), 0)
         return int(capture_us + self.limits.expire_us - self.limits.timeout_us)
+
+    def holds_us(self, row: Motor) -> int:
+        """When the base begins to brake from a lease's last command."""
+        return self.tick_start(row) + VALID_US if row in self.renewed else self.expires_us(row)
 
     def rested_between(self, last: Motor, row: Motor) -> bool:
         """Whether the base ended its own braking, and had a command before its next row was due."""
@@ -115,7 +121,7 @@ class Robot:
             return last.run_us + self.limits.timeout_us
         lapse_us = self.tick_start(last) + VALID_US
         capture_us = self.records.captures.get((last.boot, last.frame), 0)
-        if last.source == "plan":
+        if last.source == "plan" and last not in self.renewed:
             lapse_us = min(lapse_us, max(lapse_us - TICK_US, capture_us + self.limits.expire_us))
         return on_run_clock(lapse_us, last)
 

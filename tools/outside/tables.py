@@ -66,6 +66,7 @@ class Records:
     captures: dict[tuple[str, int], int]
     answers: dict[tuple[str, int, str], list[Answer]]
     plans: set[tuple[str, int, str, int]]
+    renewals: list[tuple[Motor, Motor]]  # Each command between ticks, after the row before it.
 
 
 class Tables:
@@ -89,7 +90,14 @@ class Tables:
         def rows(name: str) -> Iterator[list[str]]:
             return csv.reader(self.lines[name].get(robot, []))
 
-        records = Records([_motor(row) for row in rows("motors")], {}, {}, {}, set())
+        records = Records([], {}, {}, {}, set(), [])
+        for motor in map(_motor, rows("motors")):
+            if motor.tick != NONE or motor.source == "watchdog":
+                records.motors.append(motor)
+            elif records.motors and motor.source == "plan":
+                records.renewals.append((records.motors[-1], motor))
+            else:
+                raise ValueError(f"motors.csv: {motor}")
         credits: dict[tuple[str, ...], Credit] = {}
         for row in rows("log"):
             _, boot, tick, v, w, source, frame, version, server, relay, epoch, sure = row[:12]
@@ -140,7 +148,7 @@ def _motor(row: list[str]) -> Motor:
                   source, int(frame) if frame else NONE, int(trip) if trip else NONE,
                   float(to_goal) if to_goal else 0.0)
     if (source not in ("plan", "brake", "stop", "watchdog") or not boot
-            or (source == "watchdog") == bool(tick) or bool(trip) != bool(to_goal)
+            or (source == "watchdog" and tick) or bool(trip) != bool(to_goal)
             or (source in ("plan", "brake") and not frame)
             or not math.isfinite(motor.v + motor.w + motor.to_goal_m)):
         raise ValueError(f"motors.csv: {row}")

@@ -21,7 +21,7 @@ def check_timing(robot: Robot) -> None:
             continue
         if last.source == "plan" and (last.boot, last.tick + 1) == (row.boot, row.tick) and (
                 not robot.limits.only_times_out):
-            wheels = braked(last.v, row.t_us - robot.expires_us(last) - PROMPT_US, linear)
+            wheels = braked(last.v, row.t_us - robot.holds_us(last) - PROMPT_US, linear)
             if abs(row.v) > abs(wheels) + linear.rise * (row.source == "plan") + ROUNDING:
                 robot.broke("timing: a command jerked a base that had begun to brake", row)
         start = on_run_clock(robot.tick_start(row), row)
@@ -35,7 +35,7 @@ def check_timing(robot: Robot) -> None:
             robot.broke(WAITED, row, f"{late_us} us")
         if last.source == "plan" and last.boot == row.boot and last.tick + 1 == row.tick:
             age = row.t_us - robot.records.captures.get((last.boot, last.frame), row.t_us)
-            if age > robot.limits.expire_us + PROMPT_US:
+            if age > robot.limits.expire_us + PROMPT_US and last not in robot.renewed:
                 robot.broke("timing: a tick was put off past the expiry", row, f"{age} us")
         # A tick that is put off must not act on what it knew when its period began.
         known = row.run_us - PROMPT_US

@@ -1,0 +1,128 @@
+// The audit's rules for the blend and the renewal, held to records that were doctored to break
+// them.
+#include "audit/doctor.h"
+#include "lab/audit/audit.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+
+// Plans come so late that many only just join.
+constexpr const char* kLatePlans = R"(expire_after_ms = 500
+[[faults]]
+at_s = 0
+kind = "link"
+target = "pickers"
+delay_ms = 40
+jitter_ms = 60
+)";
+
+std::vector<Motor>::iterator a_blend(Doctor& run) {
+  auto& rows = run.robot().motors;
+  const auto before = std::ranges::adjacent_find(rows, [](const Motor& last, const Motor& row) {
+    return last.source == Source::kPlan && row.source == Source::kBrake &&
+           row.velocity.linear_um_s > std::max(last.velocity.linear_um_s - 70'000, 300'000);
+  });
+  if (before == rows.end()) throw std::runtime_error("no stop began with a blend");
+  return before + 1;
+}
+
+Motor& a_renewal(Doctor& run) {
+  const auto row = std::ranges::find(run.robot().renewals, false, &Motor::discarded);
+  if (row == run.robot().renewals.end()) throw std::runtime_error("no lease was renewed");
+  return *row;
+}
+
+void age_frame(Doctor& run, FrameNumber frame, Duration by) {
+  std::ranges::find(run.robot().frames, frame, &records::Frame::frame)->captured -= by;
+}
+
+TEST(Joins, TheTrueRecordsHaveBothAndBreakNothing) {
+  Doctor run(kLatePlans);
+  EXPECT_NO_THROW(a_blend(run));
+  EXPECT_NO_THROW(a_renewal(run));
+  EXPECT_EQ(run.audit().broken_promises, 0);
+  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+}
+
+TEST(Joins, ABlendThatIsFasterThanABrakeFromTheExpiry) {
+  Doctor run(kLatePlans);
+  a_blend(run)->velocity.linear_um_s += 10;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+}
+
+TEST(Joins, ABlendForLongerThanTheCameraAllows) {
+  Doctor run(kLatePlans);
+  age_frame(run, a_blend(run)->frame, 100us);
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+}
+
+TEST(Joins, ASecondBlendInOneStop) {
+  Doctor run(kLatePlans);
+  const auto row = a_blend(run);
+  row[1].velocity.linear_um_s = 2 * row->velocity.linear_um_s - row[-1].velocity.linear_um_s;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+}
+
+TEST(Joins, ABlendThatTheLogDoesNotState) {
+  Doctor run(kLatePlans);
+  run.change_log([](log::Record& record) {
+    if (record.schedule().blend_us() > 0) record.mutable_schedule()->set_blend_us(1);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+  EXPECT_TRUE(breaks(audit_logs({run.dir() / "logs"}).value(), kStops, "at the full rate"));
+}
+
+TEST(Joins, ARenewalThatChangesTheSpeed) {
+  Doctor run(kLatePlans);
+  a_renewal(run).velocity.angular_urad_s += 1;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "does not repeat"));
+}
+
+TEST(Joins, ARenewalThatABrakingBaseTook) {
+  Doctor run(kLatePlans);
+  const Motor& row = a_renewal(run);
+  std::ranges::find(run.robot().motors, row.tick - 1, &Motor::tick)->valid_until = row.sent - 5us;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "had begun to brake"));
+}
+
+TEST(Joins, ARenewalThatHoldsTooLong) {
+  Doctor run(kLatePlans);
+  a_renewal(run).valid_until += 1ms;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "holds past"));
+}
+
+TEST(Joins, ARenewalForThePlanThatIsEnding) {
+  Doctor run(kLatePlans);
+  Motor& row = a_renewal(run);
+  row.frame = std::ranges::find(run.robot().motors, row.tick - 1, &Motor::tick)->frame;
+  EXPECT_TRUE(breaks(run.audit(), kOrdered, "not for a newer plan"));
+}
+
+TEST(Joins, ARenewalForAStaleFrame) {
+  Doctor run(kLatePlans);
+  age_frame(run, a_renewal(run).frame, 400ms);
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "not covered by a fresh plan"));
+}
+
+TEST(Joins, ARenewalThatNoScheduleAllows) {
+  Doctor run(kLatePlans);
+  run.change_log([](log::Record& record) {
+    if (record.has_schedule()) record.mutable_schedule()->clear_renews();
+  });
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "a renewal is not in the log"));
+}
+
+TEST(Joins, AKeepersWheelsThatBrakeLaterThanTheExpiry) {
+  Doctor run("expire_after_ms = 500\n", "keeper");
+  const auto first = run.first(Source::kBrake, 3s);
+  // Every change is still within the rates.
+  for (auto row = first + 16; row > first + 1; --row) row->base_before = row[-2].base_before;
+  first[1].base_before = first->base_before;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "the wheels still turned"));
+}
+
+}  // namespace
+}  // namespace leash::audit
