@@ -15,8 +15,8 @@ constexpr const char* kLatePlans = R"(expire_after_ms = 500
 at_s = 0
 kind = "link"
 target = "pickers"
-delay_ms = 40
-jitter_ms = 60
+delay_ms = 90
+jitter_ms = 30
 )";
 
 std::vector<Motor>::iterator a_blend(Doctor& run) {

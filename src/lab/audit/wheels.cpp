@@ -25,7 +25,8 @@ void WheelJudge::see(const records::Motor& row, Duration tick_start, Duration ex
     if (joined(last_, row)) {
       stop_->held_back = std::max(stop_->held_back, row.at - tick_start);
       const int quarters = quarters_short(limits_, last_.velocity, row.velocity, 0ms);
-      stop_->begins += quarters * kTickPeriod / 4;
+      // A blend may happen to be as large as some quarters.
+      if (tick_start > stop_->begins + kTickPeriod) stop_->begins += quarters * kTickPeriod / 4;
     } else if (last_.source == records::Source::kBrake) {
       stop_->begins += kTickPeriod;  // It kept to that step while it waited for the next.
     }
