@@ -11,6 +11,7 @@ promise was broken.
 
 import argparse
 import os
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,13 +19,15 @@ from statistics import mean
 from typing import Any
 
 import region
-from runs import LEASH, ROOT, audited, varied
+from runs import LEASH, ROOT, audited, to_toml, varied
 
 Reports = list[Any]  # One for each seed.
 Row = dict[str, str]
 # For each name, what writes its scenario from a seed.
 Cases = dict[str, Callable[[int], str]]
 PRIVATE = " with no radios"
+STRUCK = {"line": "site-0", "thin-line": "site-1", "radios": "site-0", "relays": "site-1",
+          "burst": "site-1"}
 
 
 def files_in(folder: str, suffix: str = "", **changes: Any) -> Cases:
@@ -37,7 +40,27 @@ def files_in(folder: str, suffix: str = "", **changes: Any) -> Cases:
 def tenths() -> Cases:
     def case(fault: str | None) -> Callable[[int], str]:
         return lambda seed: region.scenario(tenth=True, seed=seed, fault=fault)
-    return {fault or "none": case(fault) for fault in (None, *region.FAULTS)}
+    return {fault or "none": case(fault) for fault in (None, *region.FAULTS)} | {"burst": burst}
+
+
+def burst(seed: int) -> str:
+    """Each site reserves three quarters of its share, and the second's robots grow fourfold."""
+    keys = tomllib.loads(region.scenario(tenth=True, seed=seed))
+
+    def count(kind: str, place: str | None = None) -> int:
+        return sum(group["count"] for group in keys[kind] if place in (None, group["place"]))
+    for place in keys["places"]:
+        if share := count("servers") * count("robots", place["name"]) / count("robots"):
+            own = count("servers", place["name"])
+            place |= {"planned_slots": 1.25 * share - own,
+                      "reserved_slots": round(0.75 * (share - own))}
+    keys["robots"] += [group | {"name": f"more-{group['name']}", "count": 3 * group["count"],
+                                "start_at_s": region.FAULT_SPELL["at_s"], "radios": []}
+                       for group in keys["robots"] if group["place"] == STRUCK["burst"]]
+    keys["faults"] = [{"kind": "drain", "target": group["name"],
+                       "at_s": sum(region.FAULT_SPELL.values())}
+                      for group in keys["robots"] if "start_at_s" in group]
+    return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
 
 
 def ride(reports: Reports) -> Row:
@@ -60,24 +83,35 @@ def against_private(reports: Reports, private: Reports) -> Row:
             "air: mean, fullest cell": f"{usual:.0%}, {fullest:.0%}"}
 
 
-def against_calm(reports: Reports, calm: Reports) -> Row:
+def against_calm(reports: Reports, calm: Reports, site: str | None) -> Row:
     def pace(first: int, end: int) -> str:
         struck, well = (sum(sum(report["by_second"]["metres"][first:end]) for report in runs)
                         for runs in (reports, calm))
         return f"{struck / well:.0%}"
+
+    def kept(at_site: bool) -> str:
+        """Of the metres during the fault, if all that were lost were lost then."""
+        struck, well = (sum(place["metres"] for report in runs
+                            for name, place in report["places"].items()
+                            if (name == site) == at_site) for runs in (reports, calm))
+        spell = region.FAULT_SPELL["for_s"] / calm[0]["scenario"]["duration_s"]
+        return f"{1 - (1 - struck / well) / spell:.1%}" if site else ""
     begins = region.FAULT_SPELL["at_s"]
     ends = begins + region.FAULT_SPELL["for_s"]
     worst = mean(min(place["fresh_share"] for place in report["places"].values())
                  for report in reports)
     return {"worst site's fresh": f"{worst:.3f}", "pace from second 3": pace(begins + 2, ends),
-            "5 s after its end": pace(ends + 5, ends + 10)}
+            "5 s after its end": pace(ends + 5, ends + 10),
+            "struck site": kept(True), "other sites": kept(False)}
 
 
 def row_of(suite: str, name: str, reports: dict[str, Reports]) -> Row:
     row = {"fault" if suite == "tenth" else "scenario": f"`{name}`"} | ride(reports[name])
     if suite == "radio":
         return row | against_private(reports[name], reports[name + PRIVATE])
-    return row | against_calm(reports[name], reports["none"]) if suite == "tenth" else row
+    if suite == "tenth":
+        return row | against_calm(reports[name], reports["none"], STRUCK.get(name))
+    return row
 
 
 def main() -> int:

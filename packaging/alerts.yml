@@ -32,8 +32,8 @@ groups:
 
       - alert: LeashFleetStalled
         expr: >
-          sum(rate(leash_relay_fresh_seconds_total[1m])) == 0
-          and sum(leash_relay_robots{state="waiting"}) > 0
+          sum by (site) (rate(leash_relay_fresh_seconds_total[1m])) == 0
+          and sum by (site) (leash_relay_robots{state="waiting"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -133,7 +133,7 @@ groups:
           summary: "{{ $labels.instance }} has no warm model, or hears no relay."
 
       - alert: LeashKeyringsDiffer
-        expr: count(count by (digest) (leash_relay_keyring_info)) > 1
+        expr: count by (site) (count by (site, digest) (leash_relay_keyring_info)) > 1
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -239,6 +239,7 @@ void add_site(Exposition& metrics, const SiteSums& site) {
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
                           const Totals& counts) {
   Exposition metrics;
+  metrics.site = snapshot.site.name;
   metrics.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
               {{"relay", state.name()}});
   for (std::size_t i = 0; i < kDuties.size(); ++i) {

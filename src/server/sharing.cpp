@@ -32,7 +32,7 @@ double planned(const wire::Site& site) {
 // Any relay may send any number.
 double sane(float slots) { return slots > 0 ? std::min<double>(slots, wire::kMostSiteSlots) : 0; }
 
-// How much a relay needs one more slot.
+// How much a relay's site needs one more slot.
 struct Plea {
   enum class Kind : std::uint8_t { kOwed, kShort, kAmple, kNone };
 
@@ -49,14 +49,14 @@ struct Plea {
 Plea plea_of(const Borrower& relay, int more) {
   const wire::SiteNeed& need = relay.need.site();
   const double wanted = sane(need.wanted());
-  const std::int64_t borrowed = std::int64_t{need.site_borrowed()} + more;
+  const std::int64_t borrowed = std::int64_t{need.borrowed()} + more;
   if (wanted == 0 || borrowed >= relay.site->max_slots) return {};
   const double worth = worth_to(relay);
   const double held = sane(need.held()) + more * worth;
-  const double part = wanted / std::max(wanted, sane(need.site_wanted()));
-  const double claim = std::min(wanted, sane(need.own()) + part * planned(*relay.site));
-  const double level = (held - kSlotsLostToGaps) / claim / worth;
-  if (held - kSlotsLostToGaps >= kWantedWithRoom * wanted) return {Plea::Kind::kAmple, level};
+  const double usable = held - kSlotsLostToGaps * std::max(1U, need.cells());
+  const double claim = std::min(wanted, sane(need.own()) + planned(*relay.site));
+  const double level = usable / claim / worth;
+  if (usable >= kWantedWithRoom * wanted) return {Plea::Kind::kAmple, level};
   const bool owed =
       borrowed < relay.site->reserved_slots || 2 * held < std::max(claim, kLeastWorth);
   return {owed ? Plea::Kind::kOwed : Plea::Kind::kShort, level};
@@ -105,7 +105,7 @@ double chance_between_sites(Instant now, const Borrower* holder, const Borrower&
 
 // A holder sends four Needs in each round.
 double chance_of_recall(const Borrower& holder) {
-  const double borrowed = holder.need.site().site_borrowed();
+  const double borrowed = holder.need.site().borrowed();
   if (!holder.knows_its_loan() || borrowed <= holder.site->max_slots) return 0;
   return kMovedInARound / 2 * (1 - holder.site->max_slots / borrowed);
 }

@@ -151,12 +151,19 @@ const Target kKeyFiles(
       const std::string secret = '"' + std::string(64, 'a') + "\"\n";
       const std::string claim =
           "name = 'a'\nrole = 'robot'\nweight = 1.5\ngeneration = 2\nsecret_id = '9f04c1d2'\n";
+      const std::string site = "name = 'b'\nrelays = ['c:1']\nplanned_slots = 2\nmax_slots = 3\n";
       return Inputs{claim + "key = " + secret,
+                    "name = 'a'\nrole = 'pool'\n[[sites]]\n" + site +
+                        "secret_id = '9f04c1d2'\nkey = " + secret,
+                    "secrets = [" + secret + "]\n[site]\n" + site,
                     "secrets = [" + secret + "]\n[[nodes]]\n" + claim + "revoked = 1\n"};
     },
     [](std::string_view input) {
       const auto document = [&] { return config::Document::parse(std::string(input), "key"); };
-      if (const auto key = document().and_then(io::parse_key)) {
+      if (auto key = document().and_then(io::parse_key)) {
+        if (key->claim.identity.role == wire::Role::kPool) key->claim.replica = "pod";
+        if (!io::check_replica(key->claim)) return;  // The two names are too long together.
+        for (const io::Pass& pass : key->passes) assert(key->at(pass.site.name).key == pass.key);
         assert(io::parse_claim(to_string(key->claim)));
       }
       if (auto keyring = document().and_then(io::parse_keyring)) {

@@ -26,6 +26,7 @@ tests:
       - {series: 'leash_fleet_finding{level="short",cause="pool_short"}', values: 1x60}
       - {series: 'leash_relay_keyring_info{instance="a",digest="1"}', values: 1x60}
       - {series: 'leash_relay_keyring_info{instance="b",digest="1"}', values: 1x60}
+      - {series: 'leash_relay_keyring_info{instance="c",digest="2",site="york"}', values: 1x60}
       - {series: 'leash_relay_outcomes_total{outcome="planned"}', values: 0+70x60}
       - {series: 'leash_relay_outcomes_total{outcome="late"}', values: 0+30x60}
       - {series: 'leash_relay_outcomes_total{outcome="recalled"}', values: 0+70x60}

@@ -97,7 +97,7 @@ def serve(state_now: Callable[[], bytes]) -> str:
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = state_now() if self.path == '/state' else timeline()
+            body = state_now() if self.path.startswith('/state') else timeline()
             self.send_response(200)
             self.send_header('Content-Length', str(len(body)))
             self.end_headers()

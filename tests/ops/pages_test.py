@@ -170,6 +170,17 @@ class Pages(unittest.TestCase):
                 'return performance.getEntriesByType("resource").map((entry) => entry.name)'):
             self.assertTrue(url.startswith(origin), url)
 
+    def test_a_region_lists_its_worst_site_first_and_leads_to_each(self) -> None:
+        states = {'leeds': big_relay.state(20, 0), 'york': big_relay.state(30, 0, halted=30)}
+        sites = [f'{name}={big_relay.serve(lambda name=name: states[name])}' for name in states]
+        with serving('watch', *sites, '--listen', '127.0.0.1:0') as (url, _):
+            self.browser.get(url)
+            self.wait_for('cause', 'york: ')
+            self.expect_sound('region.png', url)
+            self.browser.find_element('css selector', '#sites a').click()
+            self.until('typeof floor === "object" && floor.robots?.name.length === 30')
+            self.expect_sound('region-site.png', f'{url}sites/york/')
+
     def test_a_report_stands_alone_and_marks_its_faults(self) -> None:
         faults = KILL_SERVERS.format(at=3.9, which=0) + KILL_SERVERS.format(at=12, which='0-5')
         subprocess.run([LEASH, 'sim', *self.scenario(16, faults)], check=True,

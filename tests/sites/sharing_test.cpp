@@ -57,7 +57,6 @@ class SiteRelay final : public rig::Puppet {
     if (!lies) {
       need.set_held(static_cast<float>(held()));
       need.set_borrowed(held());
-      need.set_site_borrowed(held());
       need.set_elsewhere(offers.size() - held());
     }
     send(peer, reply);

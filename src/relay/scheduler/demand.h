@@ -11,10 +11,6 @@
 
 namespace leash::relay {
 
-// All but what is wanted, and the sums over the site. `held` and `own` are of that version, if one
-// is given.
-wire::SiteNeed count_loans(Instant now, const Pool& pool, const std::string& version = {});
-
 // What an elastic pool should have, by the version that robots are pinned to. Robots for which
 // there is no server at all ask for one slot, since nothing shows yet how many they need.
 std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool);
@@ -25,6 +21,8 @@ class Demand {
   void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
   // The slots that would keep all of its robots driving.
   [[nodiscard]] double wanted() const { return all_.wanted(); }
+  // This relay's part of its site's.
+  [[nodiscard]] wire::SiteNeed site_need(Instant now, const Pool& pool) const;
   // The slots that fall to the robot, if all that want plans have theirs by weight. It is at least
   // half of those that nobody needs.
   [[nodiscard]] double share_of(const RobotLink& robot, const Pool& pool) const;

@@ -118,6 +118,29 @@ def test_a_site_joins_and_a_pool_is_revoked_with_no_restart(make_region):
     assert stands(first) and stands(second)
 
 
+def test_a_restarted_shared_server_tells_restored_relays_what_their_site_revoked(make_region):
+    region = make_region("leeds", "york")
+    leeds, york = region.sites.values()
+    backup = (york.folder / "keyring.toml").read_text()
+    [pod] = region.pool(1)
+    stolen, namesake = york.robot().drives(), leeds.robot()
+    region.keys("revoke", "region/york.toml", "robot-1")
+    region.install("york")
+    need(wait_for((region.hub.folder / "zone.key.withdrawn.york").exists, 30), "no note")
+    for process in pod, *york.relays:
+        process.kill()
+        process.wait()
+    assert stands(stolen)
+    york.write("keyring.toml", backup)
+    (york.folder / "keyring.toml.revoked").unlink()
+    restored = now()
+    york.start_relay()
+    region.replica("pod-0")
+    assert wait_for(lambda: "another relay's keyring revokes" in york.said("relay-0"), 30)
+    namesake.drives()
+    assert stolen.metres(restored) == 0
+
+
 def test_one_sites_keyring_makes_no_node_of_another(make_region):
     region = make_region("leeds", "york")
     leeds, hub = region.sites["leeds"], region.hub
