@@ -36,7 +36,7 @@ SiteSums sums_of(const std::string& name, const Monitor& monitor) {
   site.findings.front().words = fmt::format(
       "No relay answers ({}). {}", why,
       name == kUnnamedSite ? "Give the address as SITE=HOST:PORT, so that its site is known."
-                           : "The site's line is cut, or its relays are down.");
+                           : "The site's line is cut or choked, or its relays are down.");
   return site;
 }
 
