@@ -15,7 +15,7 @@ constexpr const char* kLatePlans = R"(expire_after_ms = 500
 at_s = 0
 kind = "link"
 target = "pickers"
-delay_ms = 90
+delay_ms = 135
 jitter_ms = 30
 )";
 
