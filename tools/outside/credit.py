@@ -182,7 +182,9 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
 
     def reaches(speed: float, target: float, axis: Axis, command: float, row: Motor) -> bool:
         axes = [axis, Axis(axis.top, axis.rise * (1 - SLACK_US / TICK_US), axis.fall)]
-        lapses_us = (lapse_us - PROMPT_US, lapse_us + PROMPT_US) if row is first else (0,)
+        lapses_us = [lapse_us - PROMPT_US, lapse_us + PROMPT_US] if row is first else [0]
+        if before in robot.renewed:  # The base cannot have braked.
+            lapses_us.append(0)
         ends = [toward(speed, toward(braked(speed, us, each), target, each), each)
                 for each in (axes if stalled else axes[:1]) for us in lapses_us]
         return min(ends) - FOLLOWS <= command <= max(ends) + FOLLOWS
