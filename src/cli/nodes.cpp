@@ -7,12 +7,20 @@
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
+#include "io/net/outlets.h"
 #include "keys/key_files.h"
 #include "keys/key_note.h"
 #include "models/models.h"
 #include "ops/endpoints.h"
 
 namespace leash::cli {
+namespace {
+
+void warn_of_cut_buffer(const io::Socket& socket) {
+  if (const Result<> buffer = socket.check_buffer(); !buffer) host::warn(buffer.error().message);
+}
+
+}  // namespace
 namespace {
 
 Result<ops::Port> open_http(const std::string& address) {
@@ -22,7 +30,8 @@ Result<ops::Port> open_http(const std::string& address) {
 
 Result<Exit> run_relay(const host::RelayConfig& config) {
   io::Loop loop;
-  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, config.listen));
+  warn_of_cut_buffer(*socket);
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
                         config.orders_file);
   const ops::Port http = TRY(open_http(config.http));
@@ -53,7 +62,8 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
 
 Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
-  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, host::kAnyPort));
+  warn_of_cut_buffer(*socket);
   const auto model = models::connect(config.model, config.options.slots, loop);
   host::OrderFile orders(io::notes_on(config.membership.key_file, ".orders"));
   server::Options options = config.options;
@@ -118,7 +128,7 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
   TRY(host::check_folder(config.folder, config.is_pretend));
   if (!config.region.empty()) return run_archive_of_region(config);
   io::Loop loop;
-  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, host::kAnyPort));
   archive::Voucher voucher(loop, *socket, config.relays, config.keyring, host::warn);
   archive::Service service(
       loop, config, [&](const io::Claim& claim) { return voucher.vouch_for(claim); }, host::warn);

@@ -27,7 +27,8 @@ Arrivals::Order Arrivals::note(Sequence sequence) {
   }
   if (forgotten(sequence) || seen_[sequence % kWindow]) return Order::kRepeatedOrForgotten;
   seen_[sequence % kWindow] = true;
-  if (before(sequence, judged_end_)) lost_ = std::max(0.0F, lost_ - 1);
+  if (before(sequence, judged_end_) && counted_[sequence % kWindow])
+    lost_ = std::max(0.0F, lost_ - 1);
   return Order::kOvertaken;
 }
 
@@ -52,6 +53,7 @@ bool Arrivals::forgotten(Sequence sequence) const {
 void Arrivals::advance_to(Sequence end) {
   if (end - end_ >= kWindow) {
     seen_.reset();
+    counted_.reset();
     end_ = judged_end_ = next_judged_end_ = end;
     return;
   }
@@ -64,12 +66,13 @@ void Arrivals::judge_until(Sequence end) {
   for (; before(judged_end_, end); ++judged_end_) {
     if (!seen_[judged_end_ % kWindow]) {
       if (gap_ <= kLongestCountedGap) ++gap_;
+      counted_[judged_end_ % kWindow] = false;
       continue;
     }
-    const float lost = gap_ <= kLongestCountedGap ? static_cast<float>(gap_) : 0;
-    lost_ += lost;
-    judged_ += lost + 1;
-    gap_ = 0;
+    if (gap_ > kLongestCountedGap) gap_ = 0;
+    lost_ += static_cast<float>(gap_);
+    judged_ += static_cast<float>(gap_ + 1);
+    for (; gap_ > 0; --gap_) counted_[(judged_end_ - gap_) % kWindow] = true;
   }
   if (judged_ > kMemory) {
     constexpr float kNegligible = 0.01F;

@@ -39,6 +39,7 @@ class Arrivals {
   float judged_ = 0;
   float lost_ = 0;
   std::bitset<kWindow> seen_;
+  std::bitset<kWindow> counted_;  // Of those that are judged and missing: they are part of `lost_`.
 };
 
 }  // namespace leash::wire

@@ -17,7 +17,8 @@ enum Kind : std::uint8_t { kWhole = 0, kPiece = 1, kPart = 2, kPartForReceipt = 
 void write_header(const Header& header, char* datagram) {
   auto* bytes = reinterpret_cast<unsigned char*>(datagram);
   endian::store_little_u32(bytes, header.sequence);
-  bytes[4] = static_cast<std::uint8_t>(std::min(std::lround(header.loss / kLossUnit), 255L));
+  // Rounded up: one loss in a thousand takes a large message in 25, and some thousands lose none.
+  bytes[4] = static_cast<std::uint8_t>(std::min(std::ceil(header.loss / kLossUnit), 255.0));
   bytes[5] = header.piece ? kPiece : kWhole;
   if (!header.piece) return;
   endian::store_little_u16(bytes + 6, header.piece->index);

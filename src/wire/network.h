@@ -62,6 +62,8 @@ class Network {
   // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,
   // doubled or overtaken. Dropped if the link is not up.
   virtual void send(LinkId link, std::string_view bytes) = 0;
+  // Which of the node's interfaces carries the link's frames now.
+  [[nodiscard]] virtual std::size_t frame_interface(LinkId /*link*/) const { return 0; }
   // The link runs under a key that has been replaced, and its relay has not taken the new one. That
   // relay may be a stolen one, which only a link to another can show.
   [[nodiscard]] virtual bool is_doubted(LinkId /*link*/) const { return false; }

@@ -223,5 +223,17 @@ TEST_F(Channels, APieceThatContradictsItsHeaderIsMalformed) {
 
 TEST(Checksum, IsCrc32c) { EXPECT_EQ(checksum("123456789"), 0xe3069283); }
 
+TEST(Arrivals, BurstsThatAreOvertakenWholeDoNotHideLightLoss) {
+  constexpr Sequence kRow = 60;
+  Arrivals arrivals;
+  for (Sequence row = 0; row < 200; ++row) {
+    const Sequence first = (row ^ 1) * kRow;
+    for (Sequence sequence = first; sequence < first + kRow; ++sequence) {
+      if (sequence % 499 != 30) arrivals.note(sequence);
+    }
+    ASSERT_TRUE(row < 50 || arrivals.loss() > 0) << row;
+  }
+}
+
 }  // namespace
 }  // namespace leash::wire

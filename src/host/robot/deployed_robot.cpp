@@ -7,6 +7,7 @@
 
 #include "host/robot/real_time.h"
 #include "io/disk/posix_disk.h"
+#include "io/net/outlets.h"
 #include "keys/key_note.h"
 #include "log/hindrance.h"
 
@@ -39,7 +40,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       voice_(voice),
       how_to_(config.how_to),
       disk_(take_log_folder(config)),
-      socket_(or_throw(io::open_udp(loop, kAnyPort))),
+      socket_(or_throw(io::open_outlets(loop, kAnyPort, config.interfaces))),
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_, spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),

@@ -1,12 +1,15 @@
 #include "host/robot/robot_config.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include <algorithm>
 #include <cctype>
 #include <cmath>
 
 #include "config/limits.h"
+#include "io/net/address.h"
+#include "wire/sessions.h"
 
 namespace leash::host {
 namespace {
@@ -96,6 +99,27 @@ std::string describe_tasks(const RobotConfig& config) {
   return text;
 }
 
+std::vector<std::string> read_interfaces(config::Table& root) {
+  std::vector<std::string> names = root.texts("interfaces");
+  if (names.size() > wire::kMaxInterfaces) {
+    root.refuse("interfaces",
+                fmt::format("lists {}; keep at most {}", names.size(), wire::kMaxInterfaces));
+  }
+  for (const std::string& name : names) {
+    if (name.empty() || name.size() >= IF_NAMESIZE ||
+        name.find_first_of(" /:,") != std::string::npos || io::parse_address(name + ":1")) {
+      root.refuse(
+          "interfaces",
+          fmt::format(
+              R"(has "{}", which is no name of an interface; write those that `ip link` shows, like ["wlan0", "wwan0"])",
+              name));
+    } else if (std::ranges::count(names, name) > 1) {
+      root.refuse("interfaces", fmt::format(R"(lists "{}" twice; remove one)", name));
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 RobotConfig read_robot_config(config::Table root) {
@@ -123,6 +147,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   RobotOptions& options = config.options;
   options.name = config.membership.key.claim.identity.name;
   options.relays = config.membership.relays;
+  config.interfaces = read_interfaces(root);
 
   options.pin = read_pin(root);
   options.priority = root.number("priority", 0, {0.01, 1'000});

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "config/document.h"
 #include "host/common_config.h"
@@ -15,6 +16,7 @@ namespace leash::host {
 
 struct RobotConfig {
   Membership membership;
+  std::vector<std::string> interfaces;  // The preferred first. Empty: the routes choose one.
   RobotOptions options;
   OdometryTolerance odometry;
   std::filesystem::path log_folder;

@@ -19,9 +19,13 @@ using Ip = std::array<std::uint8_t, 16>;  // IPv6, or IPv4 mapped into it.
 // The payload of UDP that holds wire::kMaxDatagramBytes.
 inline constexpr std::size_t kMaxPacketBytes = 1232;
 
+// One of a node's own sockets. Those of its interfaces are numbered from 0, and others follow.
+using Outlet = std::uint32_t;
+
 struct Address {
   Ip ip{};
   std::uint16_t port = 0;
+  Outlet outlet = 0;  // By which it is reached.
 
   // The rest say how to send there, and play no part in comparisons.
 
@@ -30,9 +34,11 @@ struct Address {
   Ip via{};
   bool expedited = false;  // Marked with the DSCP that Wi-Fi sends ahead of other traffic.
 
-  bool operator==(const Address& other) const { return ip == other.ip && port == other.port; }
+  bool operator==(const Address& other) const {
+    return ip == other.ip && port == other.port && outlet == other.outlet;
+  }
   auto operator<=>(const Address& other) const {
-    return std::tie(ip, port) <=> std::tie(other.ip, other.port);
+    return std::tie(ip, port, outlet) <=> std::tie(other.ip, other.port, other.outlet);
   }
 };
 

@@ -9,6 +9,7 @@ namespace {
 // How long an attempt waits for each reply. It doubles once each address has been tried.
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostPatience = 1s;
+constexpr int kSilencesForAPort = 3;
 constexpr int kSilencesToReport = 8;
 constexpr int kRefusalsToReport = 5;
 constexpr std::size_t kMaxRememberedTargets = 1024;
@@ -16,9 +17,14 @@ constexpr Duration kAddressesLast = 5s;
 
 }  // namespace
 
-void Dialler::dial(LinkId link, const std::string& address, const std::string& site) {
-  dials_.try_emplace(link, endpoint_.loop, address, [this, link] { try_again(link); });
-  dials_.at(link).site = site;
+void Dialler::dial(LinkId link, const std::string& site, const std::string& address,
+                   std::size_t interface) {
+  Dial& dial = dials_.try_emplace(link, endpoint_.loop, address, [this, link] { try_again(link); })
+                   .first->second;
+  const std::span<const std::string> names = endpoint_.socket.interfaces();
+  dial.site = site;
+  dial.interface = interface;
+  dial.way = names.empty() ? address : fmt::format("{} by {}", address, names[interface]);
   try_again(link);
 }
 
@@ -48,7 +54,8 @@ void Dialler::try_again(LinkId link) {
   const std::size_t turn = dial.attempts++ % addresses.size();
   if (turn == 0) dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
   dial.retry.set(endpoint_.now() + dial.patience);
-  const Address& address = addresses[turn];
+  Address& address = addresses[turn];
+  address.outlet = choose_outlet(dial);
   if (!take_address(address, link)) return;
   const NodeKey key = next_key(dial);
   std::string hello;
@@ -72,12 +79,12 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   if (dial.dtls->take_reply(reply, answer)) {
     dial.awaited = PacketKind::kOther;
     dial.retry.cancel();
-    failures_.erase(dial.target);
+    failures_.erase(dial.way);
     wire::Identity relay{.name = dial.dtls->relay_name(), .role = wire::Role::kRelay};
     // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
-    const Address address{.ip = from.ip, .port = from.port};
-    std::pair done{link->second,
-                   Session{std::move(dial.dtls), address, std::move(relay), dial.claim, dial.site}};
+    const Address address{.ip = from.ip, .port = from.port, .outlet = from.outlet};
+    std::pair done{link->second, Session{std::move(dial.dtls), address, std::move(relay),
+                                         dial.claim, dial.site, std::move(dial.outlet)}};
     release_address(dial);
     return done;
   }
@@ -90,16 +97,29 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   return {};
 }
 
+// A translation of addresses lasts while its flow has packets, even if it leads to a relay that has
+// gone. A new port gets a new one. The usual port keeps its turns, since a firewall may pass no
+// other.
+Outlet Dialler::choose_outlet(Dial& dial) {
+  const auto failures = failures_.find(dial.way);
+  if (failures == failures_.end() || failures->second.silent / kSilencesForAPort % 2 == 0) {
+    dial.outlet.reset();
+  } else if (!dial.outlet) {
+    dial.outlet = endpoint_.socket.new_outlet(dial.interface);
+  }
+  return dial.outlet ? *dial.outlet : dial.interface;
+}
+
 // A relay that refuses a key just says no more, so a refusal shows only as silence at one step.
 void Dialler::note_failure(const Dial& dial) {
   if (failures_.size() == kMaxRememberedTargets) failures_.clear();
-  Failures& failures = failures_[dial.target];
+  Failures& failures = failures_[dial.way];
   if (dial.awaited != PacketKind::kWelcome) {
     if (++failures.silent < kSilencesToReport) return;
     return endpoint_.warnings.say(
         endpoint_.now(),
         fmt::format("no relay answers at {}. Check that it runs, and that UDP can reach that port",
-                    dial.target));
+                    dial.way));
   }
   failures.silent = 0;
   if (++failures.unwelcome < kRefusalsToReport) return;
@@ -128,7 +148,7 @@ void Dialler::release_address(Dial& dial) {
 NodeKey Dialler::next_key(const Dial& dial) {
   const RelayKeys* relay = endpoint_.relay_keys();
   if (relay == nullptr) return endpoint_.own_key().at(dial.site);
-  const auto failures = failures_.find(dial.target);
+  const auto failures = failures_.find(dial.way);
   const std::size_t refusals = failures == failures_.end() ? 0 : failures->second.unwelcome;
   const std::vector<Secret>& secrets = relay->keyring.secrets;
   return derive_key(secrets[secrets.size() - 1 - refusals % secrets.size()],

@@ -14,7 +14,8 @@ class Dialler {
   explicit Dialler(Endpoint& endpoint) : endpoint_(endpoint) {}
 
   // The addresses of a name take turns.
-  void dial(LinkId link, const std::string& address, const std::string& site = {});
+  void dial(LinkId link, const std::string& site, const std::string& address,
+            std::size_t interface);
   // Shakes hands anew for a link that is up, beside its session.
   void try_again(LinkId link);
   // Call this when a dialled link ends, whether or not it came up.
@@ -30,6 +31,9 @@ class Dialler {
 
     std::string target;
     std::string site;
+    std::size_t interface = 0;
+    std::string way;  // The target, and the interface if it has a name.
+    std::shared_ptr<const Outlet> outlet;
     Timer retry;
     Duration patience{};
     std::size_t attempts = 0;
@@ -47,6 +51,7 @@ class Dialler {
     int unwelcome = 0;
   };
 
+  Outlet choose_outlet(Dial& dial);
   void note_failure(const Dial& dial);
   bool take_address(const Address& address, LinkId link);
   void release_address(Dial& dial);
@@ -57,7 +62,7 @@ class Dialler {
   // One handshake at a time has an address: a second would get the first's replies.
   std::map<Address, LinkId> by_address_;
   std::map<Address, LinkId> next_in_line_;
-  std::map<std::string, Failures> failures_;
+  std::map<std::string, Failures> failures_;  // By way.
 };
 
 }  // namespace leash::io

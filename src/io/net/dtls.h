@@ -66,7 +66,9 @@ class Dtls {
   [[nodiscard]] const std::string& relay_name() const { return relay_name_; }
 
   // Once it is up. False for a peer from before 0.4.0, which would pass on no withdrawals.
-  [[nodiscard]] bool agreed_on_protocol() const;
+  [[nodiscard]] bool agreed_on_protocol() const { return !protocol().empty(); }
+  // False for a peer of 0.4.0, which knows no wire::Probe.
+  [[nodiscard]] bool takes_probes() const { return protocol() > "leash/3"; }
 
   void seal(std::string_view datagram, std::string& out);
   // Takes a kData packet. Empty if it is forged, damaged, repeated or another session's.
@@ -84,6 +86,7 @@ class Dtls {
 
   Dtls();
   bool shake_hands();
+  [[nodiscard]] std::string_view protocol() const;
 
   SSL* ssl_;
   Call call_;

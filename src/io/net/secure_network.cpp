@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <memory_resource>
+#include <set>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -16,6 +17,8 @@
 #include "io/net/list_exchange.h"
 #include "io/net/queued_packets.h"
 #include "keys/heard_keys.h"
+#include "wire/bundles.h"
+#include "wire/resequencer.h"
 
 namespace leash::io {
 namespace {
@@ -34,7 +37,7 @@ constexpr Rate kShortPacketsOfServer{.interval = 100us, .burst = 5000};
 
 }  // namespace
 
-class SecureNetwork::Links {
+class SecureNetwork::Links final : public wire::Sessions {
  public:
   Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
       : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
@@ -45,7 +48,7 @@ class SecureNetwork::Links {
       acceptor_ = std::make_unique<Acceptor>(endpoint_);
     }
   }
-  ~Links() { endpoint_.socket.set_receiver({}); }
+  ~Links() override { endpoint_.socket.set_receiver({}); }
 
   void drive(wire::Node& node) {
     node_ = &node;
@@ -67,6 +70,7 @@ class SecureNetwork::Links {
     end_refused_links();
   }
 
+  wire::Bundles& bundles() { return bundles_; }
   KeyRenewal& renewal() { return renewal_; }
   ListExchange& lists() { return lists_; }
   [[nodiscard]] const HeardWithdrawals& withdrawn() const { return endpoint_.heard; }
@@ -89,15 +93,38 @@ class SecureNetwork::Links {
     return spelt;
   }
 
-  LinkId dial(const std::string& address, const std::string& site = {}) {
+  [[nodiscard]] std::size_t interfaces() const override {
+    return std::max<std::size_t>(endpoint_.socket.interfaces().size(), 1);
+  }
+  [[nodiscard]] Instant now() const override { return endpoint_.now(); }
+
+  void wake_by(Instant time) override {
+    if (time >= wakes_at_) return;
+    wakes_at_ = time;
+    wake_.set(time);
+  }
+
+  LinkId dial_session(const std::string& site, const std::string& address,
+                      std::size_t interface) override {
     const LinkId id = new_id();
-    dialler_.dial(id, address, site);
+    dialler_.dial(id, site, address, interface);
     return id;
   }
 
-  [[nodiscard]] bool is_answering(LinkId id) const { return dialler_.is_answering(id); }
+  [[nodiscard]] bool is_answering(LinkId id) const {
+    return std::ranges::any_of(bundles_.sessions_of(id),
+                               [&](LinkId one) { return dialler_.is_answering(one); });
+  }
 
-  void close(LinkId id) {
+  // An interface that is down shows nothing about the relay.
+  [[nodiscard]] bool is_doubted(LinkId id) const {
+    std::vector<LinkId> sessions = bundles_.sessions_of(id);
+    std::erase_if(sessions, [&](LinkId one) { return !links_.contains(one); });
+    return !sessions.empty() &&
+           std::ranges::all_of(sessions, [&](LinkId one) { return renewal_.is_doubted(one); });
+  }
+
+  void close_session(LinkId id) override {
     dialler_.forget(id);
     renewal_.forget(id);
     const auto found = links_.find(id);
@@ -113,13 +140,13 @@ class SecureNetwork::Links {
     links_.erase(found);
   }
 
-  void send(LinkId id, std::string_view bytes) {
+  void send_in(LinkId id, std::string_view bytes, wire::Mark mark) override {
     Link* const link = find(id);
     if (link == nullptr) return;
     // Only on links that the node uses, since a link's first datagram replaces its forerunner.
     if (link->lists) {
       const std::string offer = lists_.offer(*link->lists, *link);
-      if (!offer.empty()) send(id, offer);
+      if (!offer.empty()) send_in(id, offer, wire::Mark::kNever);
     }
     sealed_.clear();
     for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
@@ -128,7 +155,7 @@ class SecureNetwork::Links {
     // A robot marks all of its links alike, or its standby would seem the quicker.
     QueuedPackets& queued = acceptor_ ? link->queued : queued_;
     Address to = link->address;
-    to.expedited = queued.marks(endpoint_.now(), bytes.size());
+    to.expedited = queued.marks(endpoint_.now(), bytes.size(), mark);
     endpoint_.send(to, sealed_);
   }
 
@@ -138,13 +165,16 @@ class SecureNetwork::Links {
   }
 
  private:
+  // One session. Most are links by themselves.
   struct Link : Session {
     LinkId id{};
-    bool up = false;  // The node has been told of it.
+    bool up = false;         // The node has been told of it, or of the link that it has joined.
+    Link* joined = nullptr;  // An accepted one, which outlives it, and whose budgets it spends.
     TokenBucket full_packets;
     TokenBucket short_packets;
     QueuedPackets queued;
     RecordId newest;  // Of the packets that it has opened.
+    wire::Resequencer order;
     std::unique_ptr<ListExchange::Party> lists;
   };
   using NodeName = std::pair<wire::Role, std::string>;
@@ -169,6 +199,13 @@ class SecureNetwork::Links {
 
   void on_timer() {
     node_->on_timer(endpoint_.now());
+    reschedule();
+  }
+
+  void on_wake() {
+    wakes_at_ = kNever;
+    for (const LinkId id : std::exchange(holding_, {})) release(id);
+    bundles_.on_timer(endpoint_.now());
     reschedule();
   }
 
@@ -212,7 +249,7 @@ class SecureNetwork::Links {
 
   void take_list_piece(Link& link, std::string_view datagram) {
     const ListExchange::Outcome outcome = lists_.take(*link.lists, link, datagram);
-    for (const std::string& reply : outcome.replies) send(link.id, reply);
+    for (const std::string& reply : outcome.replies) send_in(link.id, reply, wire::Mark::kNever);
     if (outcome.withdraws) end_refused_links();
   }
 
@@ -233,7 +270,12 @@ class SecureNetwork::Links {
     // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
     if (links_.contains(id)) return end(id);
     if (endpoint_.relay_keys() == nullptr) renewal_.add(id, session.dialler);
-    bring_up(add(id, std::move(session)));
+    Link& link = add(id, std::move(session));
+    link.up = true;
+    // A relay answers an archive with nothing but lists.
+    const bool probes = link.dtls->takes_probes() && !is_archive(link.dialler.identity);
+    if (const auto whole = bundles_.on_dialled(id, link.peer.name, probes))
+      bring_up(*whole, link.peer);
   }
 
   void on_accepted(Session session) {
@@ -242,7 +284,7 @@ class SecureNetwork::Links {
     std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
     same_node.push_back(&link);
     if (std::cmp_greater(std::ranges::count(same_node, false, &Link::up), most_unused(link.peer))) {
-      close((*std::ranges::find(same_node, false, &Link::up))->id);
+      close_session((*std::ranges::find(same_node, false, &Link::up))->id);
     }
     newest_.emplace_back(endpoint_.now() + kUnusedSessionLife, link.id);
     expiry_.set(newest_.front().first);
@@ -252,49 +294,76 @@ class SecureNetwork::Links {
   void close_unused() {
     for (; !newest_.empty() && newest_.front().first <= endpoint_.now(); newest_.pop_front()) {
       const Link* link = find(newest_.front().second);
-      if (link != nullptr && !link->up) close(link->id);
+      if (link != nullptr && !link->up) close_session(link->id);
     }
     if (!newest_.empty()) expiry_.set(newest_.front().first);
   }
 
-  void bring_up(Link& link) {
+  void bring_up(LinkId link, const wire::Identity& peer) {
     ++endpoint_.stats.handshakes;
-    link.up = true;
-    node_->on_link_up(endpoint_.now(), link.id, wire::Identity(link.peer));
+    node_->on_link_up(endpoint_.now(), link, wire::Identity(peer));
   }
 
   void end(LinkId id) {
     const auto link = links_.find(id);
     if (link == links_.end()) return;
     const bool was_up = link->second.up;
-    close(id);
-    if (was_up) node_->on_link_down(endpoint_.now(), id);
+    const LinkId whole = bundles_.link_of(id);
+    bundles_.close(whole);
+    if (was_up) node_->on_link_down(endpoint_.now(), whole);
+  }
+
+  // The link that the same node has up, if any.
+  Link* namesake_of(const Link& link) {
+    const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
+    const auto found = std::ranges::find_if(
+        same_node, [](const Link* one) { return one->up && one->joined == nullptr; });
+    return found != same_node.end() ? *found : nullptr;
+  }
+
+  // A session's first datagram has come. False if it is to be dropped.
+  bool take_into_use(Link& link, std::string_view datagram) {
+    if (wire::Bundles::asks_to_join(datagram)) {
+      Link* const whole = namesake_of(link);
+      link.up = whole != nullptr && bundles_.join(link.id, whole->id, datagram);
+      if (link.up) link.joined = whole;
+      return link.up;
+    }
+    const LinkId id = link.id;
+    heard_keys_.note(endpoint_.now(), link.dialler);
+    replace_forerunner(link);
+    link.up = true;
+    bring_up(id, link.peer);
+    return links_.contains(id);
   }
 
   // The link takes over its forerunner's budgets, so that a new handshake refills nothing.
   void replace_forerunner(Link& link) {
-    const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
-    const auto old = std::ranges::find(same_node, true, &Link::up);
-    if (old == same_node.end() || link.peer.role == wire::Role::kOperator) return;
-    link.full_packets = (*old)->full_packets;
-    link.short_packets = (*old)->short_packets;
-    end((*old)->id);
+    const Link* const old = namesake_of(link);
+    if (old == nullptr || link.peer.role == wire::Role::kOperator) return;
+    link.full_packets = old->full_packets;
+    link.short_packets = old->short_packets;
+    end(old->id);
   }
 
   // An address has several sessions while a restarted peer shakes hands beside its old one, and
   // when two relays dial each other. Only a packet's own session can open it.
   void on_data(const Address& from, std::string_view packet) {
     const Instant now = endpoint_.now();
+    const RecordId record = record_id(packet);
     bool over_rate = false;
     if (const auto found = by_address_.find(from); found != by_address_.end()) {
       for (Link*& link : found->second) {
+        if (holds(now, *link, record, packet)) return;
         const std::string_view datagram = open(now, *link, packet, over_rate);
         if (datagram.empty()) continue;
         std::swap(link, found->second.front());
-        return deliver(now, *found->second.front(), datagram);
+        const LinkId id = found->second.front()->id;
+        deliver(now, *found->second.front(), datagram);
+        if (!holding_.empty()) release(id);
+        return;
       }
     }
-    const RecordId record = record_id(packet);
     if (const auto known = by_stream_.find(record.stream);
         known != by_stream_.end() && known->second->address != from) {
       Link& link = *known->second;
@@ -305,6 +374,32 @@ class SecureNetwork::Links {
         return deliver(now, link, datagram);
       }
     }
+    count_refusal(over_rate);
+  }
+
+  bool holds(Instant now, Link& link, const RecordId& record, std::string_view packet) {
+    if (record.stream != link.newest.stream || !link.order.holds(now, record.sequence, packet))
+      return false;
+    release(link.id);
+    return true;
+  }
+
+  // Delivering a packet may close its link.
+  void release(LinkId id) {
+    const Instant now = endpoint_.now();
+    for (Link* link = find(id); link != nullptr; link = find(id)) {
+      const std::optional<wire::Resequencer::Held> held = link->order.release(now);
+      if (!held) {
+        if (link->order.next_timer() != kNever) holding_.insert(id);
+        return wake_by(link->order.next_timer());
+      }
+      bool over_rate = false;
+      const std::string_view datagram = open(now, *link, held->packet, over_rate);
+      datagram.empty() ? count_refusal(over_rate) : deliver(now, *link, datagram);
+    }
+  }
+
+  void count_refusal(bool over_rate) {
     ++(over_rate ? endpoint_.stats.over_rate_packets : endpoint_.stats.refused_packets);
   }
 
@@ -313,7 +408,8 @@ class SecureNetwork::Links {
     const bool full = packet.size() == kMaxPacketBytes;
     const bool robot = link.peer.role == wire::Role::kRobot;
     const Rate& rate = full ? kFullPackets : robot ? kShortPacketsOfRobot : kShortPacketsOfServer;
-    TokenBucket& budget = full ? link.full_packets : link.short_packets;
+    Link& payer = link.joined != nullptr ? *link.joined : link;
+    TokenBucket& budget = full ? payer.full_packets : payer.short_packets;
     if (budget.empty(now, rate)) {
       over_rate = true;
       return {};
@@ -323,11 +419,12 @@ class SecureNetwork::Links {
     // Charged only now, so that a forger cannot spend it.
     if (link.peer.role != wire::Role::kRelay) budget.take(now, rate);
     const RecordId record = record_id(packet);
-    if (!link.up) {
+    if (link.newest.sequence == 0) {
       link.newest = record;
-      by_stream_.emplace(record.stream, &link);
+      if (!link.up) by_stream_.emplace(record.stream, &link);
     }
     link.newest.sequence = std::max(link.newest.sequence, record.sequence);
+    link.order.on_opened(now, record.sequence);
     return datagram;
   }
 
@@ -345,20 +442,22 @@ class SecureNetwork::Links {
       return;
     }
     if (!link.up) {
-      heard_keys_.note(now, link.dialler);
-      replace_forerunner(link);
-      bring_up(link);
-      if (!links_.contains(id)) return;
+      if (!take_into_use(link, datagram)) return;
       now = endpoint_.now();
     }
     last_heard_ = &link;
     if (link.lists && ListTransfer::is_its(datagram)) return take_list_piece(link, datagram);
-    node_->on_datagram(now, id, datagram);
+    if (const auto whole = bundles_.on_datagram(now, id, datagram))
+      node_->on_datagram(now, *whole, datagram);
   }
 
   Endpoint endpoint_;
   Timer timer_;
   Timer expiry_;
+  Timer wake_{endpoint_.loop, [this] { on_wake(); }};
+  Instant wakes_at_ = kNever;
+  std::set<LinkId> holding_;  // Sessions whose packets may wait for earlier ones.
+  wire::Bundles bundles_{*this};
   Dialler dialler_{endpoint_};
   KeyRenewal renewal_{endpoint_, dialler_,
                       [this](const std::vector<LinkId>& due) { end_all(due); }};
@@ -408,15 +507,20 @@ bool SecureNetwork::is_name(const std::string& host) const { return !parse_addre
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {
   return links_->look_up(host, max_age);
 }
-LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
+LinkId SecureNetwork::dial(const std::string& address) { return dial_at({}, address); }
 LinkId SecureNetwork::dial_at(const std::string& site, const std::string& address) {
-  return links_->dial(address, site);
+  return links_->bundles().dial(site, address);
 }
 bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answering(link); }
 void SecureNetwork::count_incomplete() { links_->count_incomplete(); }
-void SecureNetwork::close(LinkId link) { links_->close(link); }
-void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
-bool SecureNetwork::is_doubted(LinkId link) const { return links_->renewal().is_doubted(link); }
+void SecureNetwork::close(LinkId link) { links_->bundles().close(link); }
+void SecureNetwork::send(LinkId link, std::string_view bytes) {
+  links_->bundles().send(link, bytes);
+}
+std::size_t SecureNetwork::frame_interface(LinkId link) const {
+  return links_->bundles().frame_interface(link);
+}
+bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
 bool SecureNetwork::is_cleared(LinkId link) const { return links_->is_cleared(link); }
 
 }  // namespace leash::io

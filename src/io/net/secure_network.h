@@ -1,4 +1,4 @@
-// Runs a node's logic on a socket: its links, each a DTLS session, and its timer.
+// Runs a node's logic on a socket: its links, which are made of DTLS sessions, and its timer.
 #pragma once
 
 #include <cstdint>
@@ -94,6 +94,7 @@ class SecureNetwork final : public wire::Network {
   void count_incomplete() override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
+  [[nodiscard]] std::size_t frame_interface(LinkId link) const override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;
   [[nodiscard]] bool is_cleared(LinkId link) const override;
 

@@ -59,7 +59,8 @@ struct Session {
   Address address;
   wire::Identity peer;
   Claim dialler;
-  std::string site;  // As in Network::dial_at().
+  std::string site;                      // As in Network::dial_at().
+  std::shared_ptr<const Outlet> outlet;  // If it has one to itself.
 };
 
 }  // namespace leash::io

@@ -1,5 +1,6 @@
 #include "io/net/socket.h"
 
+#include <net/if.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
@@ -24,6 +25,8 @@ constexpr Duration kReadingTurn = 300us;
 constexpr Duration kFramesTurn = 100us;
 // The kernel joins the packets of one burst, up to this size.
 constexpr std::size_t kMaxJoinedBytes = 65536;
+// An interface gets a new index each time that it is made, as when a modem resets.
+constexpr Duration kIndexLasts = 1s;
 
 bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
@@ -45,6 +48,19 @@ void attach(msghdr& message, int level, int type, const Value& value) {
   message.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
+// The kernel chooses what is zero, of the interface and of the address to send from.
+void attach_origin(msghdr& message, const Address& to, unsigned interface) {
+  const SocketAddress via = to_socket_address({.ip = to.via});
+  if (is_ipv4(to)) {
+    attach(message, IPPROTO_IP, IP_PKTINFO,
+           in_pktinfo{.ipi_ifindex = static_cast<int>(interface),
+                      .ipi_spec_dst = via.any.sa_family == AF_INET ? via.v4.sin_addr : in_addr{}});
+  } else {
+    attach(message, IPPROTO_IPV6, IPV6_PKTINFO,
+           in6_pktinfo{.ipi6_addr = via.v6.sin6_addr, .ipi6_ifindex = interface});
+  }
+}
+
 template <typename Value>
 Value value_of(const cmsghdr* note) {
   Value value;
@@ -54,9 +70,11 @@ Value value_of(const cmsghdr* note) {
 
 class UdpSocket final : public Socket {
  public:
-  UdpSocket(Loop& loop, int fd)
+  UdpSocket(Loop& loop, int fd, Outlet outlet, std::string interface)
       : clock_(loop.clock()),
         fd_(fd),
+        outlet_(outlet),
+        interface_(std::move(interface)),
         cuts_bursts_(set_option(fd, SOL_UDP, UDP_SEGMENT, 0)),
         outbox_(loop,
                 [this](const Address& to, std::string_view bytes) { return transmit(to, bytes); }),
@@ -68,6 +86,17 @@ class UdpSocket final : public Socket {
   [[nodiscard]] Address local_address() const override { return bound_address(fd_.number()); }
   [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
   [[nodiscard]] std::uint64_t unsent_packets() const override { return outbox_.lost_packets(); }
+
+  [[nodiscard]] Result<> check_buffer() const override {
+    int doubled = 0;  // The kernel adds as much again, for its own records.
+    socklen_t size = sizeof doubled;
+    getsockopt(fd_.number(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
+    if (doubled / 2 >= kBufferBytes) return {};
+    return fail(
+        "the kernel cut the socket's buffer to {} kB, so bursts of frames can be lost. Run `sysctl "
+        "-w net.core.rmem_max={}` on this machine, or on a container's host, and restart this node",
+        doubled / 2000, kBufferBytes);
+  }
 
   void send(const Address& to, std::string_view burst) override { outbox_.send(to, burst); }
 
@@ -93,14 +122,14 @@ class UdpSocket final : public Socket {
     }
     if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, IPTOS_DSCP_EF);
     if (to.expedited && !is_ipv4(to)) attach(message, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_EF);
-    if (to.via != Ip{}) {
-      const SocketAddress via = to_socket_address({.ip = to.via});
-      if (via.any.sa_family == AF_INET) {
-        attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = via.v4.sin_addr});
-      } else {
-        attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = via.v6.sin6_addr});
+    if (!interface_.empty()) {
+      if (clock_.now() - kIndexLasts > indexed_at_) {
+        indexed_at_ = clock_.now();
+        interface_index_ = if_nametoindex(interface_.c_str());
       }
+      if (interface_index_ == 0) return ENODEV;
     }
+    if (to.via != Ip{} || interface_index_ != 0) attach_origin(message, to, interface_index_);
     return sendmsg(fd_.number(), &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
   }
 
@@ -130,8 +159,9 @@ class UdpSocket final : public Socket {
     return count;
   }
 
-  static Arrival arrival_in(const Slot& slot, mmsghdr& message) {
+  Arrival arrival_in(const Slot& slot, mmsghdr& message) const {
     Address from = from_socket_address(slot.from);
+    from.outlet = outlet_;
     const std::string_view bytes(static_cast<char*>(slot.bytes.iov_base), message.msg_len);
     std::size_t segment = bytes.size();
     msghdr* const header = &message.msg_hdr;
@@ -156,6 +186,10 @@ class UdpSocket final : public Socket {
 
   const Clock& clock_;
   Descriptor fd_;
+  Outlet outlet_;
+  std::string interface_;
+  unsigned interface_index_ = 0;
+  Instant indexed_at_ = Instant::min();
   bool cuts_bursts_;  // A kernel that cannot would send a burst as one huge datagram.
   Outbox outbox_;
   Backlog backlog_;
@@ -203,8 +237,8 @@ Address bound_address(int fd) {
   return from_socket_address(name);
 }
 
-std::unique_ptr<Socket> adopt_udp(Loop& loop, int fd) {
-  return std::make_unique<UdpSocket>(loop, fd);
+std::unique_ptr<Socket> adopt_udp(Loop& loop, int fd, Outlet outlet, std::string interface) {
+  return std::make_unique<UdpSocket>(loop, fd, outlet, std::move(interface));
 }
 
 Result<std::unique_ptr<Socket>> open_udp(Loop& loop, std::string_view address) {

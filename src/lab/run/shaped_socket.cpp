@@ -34,6 +34,10 @@ ShapedSocket::ShapedSocket(io::Loop& loop, std::unique_ptr<io::Socket> socket,
       timer_(loop, [this] { on_timer(); }) {
   NodeIndex relay = scenario.relays.nodes.first;
   for (const io::Address& address : relays) relays_[address].node = relay++;
+  if (node < scenario.robot_count()) {
+    for (const std::size_t radio : scenario.robot_group(node).radios)
+      radios_.push_back(scenario.radios[radio].name);
+  }
   socket_->set_receiver(
       [this](const io::Address& from, std::string_view packet) { on_packet(from, packet); });
 }
@@ -66,8 +70,10 @@ Duration ShapedSocket::time() const {
 }
 
 std::optional<LinkEnd> ShapedSocket::shaped_peer(const io::Address& address) const {
-  const auto relay = relays_.find(address);
-  return relay == relays_.end() ? carriers_.behind(address) : LinkEnd{relay->second.node};
+  const auto relay = relays_.find({.ip = address.ip, .port = address.port});
+  return relay == relays_.end()
+             ? carriers_.behind(address)
+             : LinkEnd{relay->second.node, static_cast<std::uint8_t>(address.outlet)};
 }
 
 void ShapedSocket::send_after(Duration delay, const io::Address& to, LinkEnd peer,
@@ -88,9 +94,10 @@ void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
   if (const std::optional<LinkEnd> sender = carriers_.behind(from)) {
     // A relay must answer from the address that was dialled.
     const NodeRange relays = scenario_.relays.nodes;
-    return deliver(
-        false, relays.contains(sender->node) ? relay_addresses_[sender->node - relays.first] : from,
-        packet);
+    if (!relays.contains(sender->node)) return deliver(false, from, packet);
+    io::Address dialled = relay_addresses_[sender->node - relays.first];
+    dialled.outlet = sender->interface;
+    return deliver(false, dialled, packet);
   }
   const auto found = scenario_.relays.nodes.contains(node_) ? relays_.end() : relays_.find(from);
   if (found == relays_.end()) return deliver(false, from, packet);

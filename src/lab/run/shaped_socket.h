@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "base/random.h"
 #include "io/net/socket.h"
@@ -37,6 +38,8 @@ class ShapedSocket final : public io::Socket {
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   void send(const io::Address& to, std::string_view burst) override;
   [[nodiscard]] io::Address local_address() const override { return socket_->local_address(); }
+  // A robot's radios.
+  [[nodiscard]] std::span<const std::string> interfaces() const override { return radios_; }
 
  private:
   struct Relay {
@@ -69,6 +72,7 @@ class ShapedSocket final : public io::Socket {
   const Carriers& carriers_;
   Random random_;
   Traffic& traffic_;
+  std::vector<std::string> radios_;
   Receiver receiver_;
   std::unordered_map<io::Address, Relay> relays_;
   std::multimap<Instant, InFlight> in_flight_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "guard/units.h"
+#include "wire/sessions.h"
 
 namespace leash::lab {
 
@@ -33,6 +34,6 @@ struct Radio {
 };
 
 // Of one robot.
-inline constexpr std::size_t kMaxInterfaces = 8;
+using wire::kMaxInterfaces;
 
 }  // namespace leash::lab

@@ -27,6 +27,7 @@ lab::Burst burst_of(Packet packet) {
   const Label label{packet.kind, packet.flight, 0, packet.attempt, packet.link, packet.accepted};
   return {{.from = packet.from,
            .to = packet.to,
+           .interface = packet.interface,
            .stride = wire::kMaxDatagramBytes,
            .headers = kHeaderBytes,
            .sequence = packet.sequence,
@@ -38,7 +39,8 @@ Packet packet_of(lab::Burst burst) {
   const auto label = std::bit_cast<Label>(burst.label);
   return {label.kind,     label.flight,   burst.from,
           burst.to,       label.attempt,  label.link,
-          label.accepted, burst.sequence, std::move(burst.bytes)};
+          label.accepted, burst.sequence, std::move(burst.bytes),
+          burst.interface};
 }
 
 }  // namespace

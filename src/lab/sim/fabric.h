@@ -23,9 +23,9 @@ inline constexpr Duration kLeastDelay = 100us;
 // Of DTLS, UDP and IP.
 inline constexpr std::size_t kHeaderBytes = 37 + 8 + 20;
 
-// A run of datagrams from one burst, a flight of a handshake, or a dialler's note to itself.
+// A run of datagrams from one burst, a flight of a handshake, or a node's note to itself.
 struct Packet {
-  enum class Kind : std::uint8_t { kData, kFlight, kRedial };
+  enum class Kind : std::uint8_t { kData, kFlight, kRedial, kWake };
 
   Kind kind = Kind::kData;
   std::uint8_t flight = 0;
@@ -36,6 +36,7 @@ struct Packet {
   LinkId accepted{};  // The relay's, in the last flight.
   std::uint64_t sequence = 0;
   std::string bytes;
+  std::uint8_t interface = 0;  // Of the robot at either end.
 };
 
 class Port;

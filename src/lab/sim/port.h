@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -16,7 +18,9 @@
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
 #include "lab/sim/processor.h"
+#include "wire/bundles.h"
 #include "wire/network.h"
+#include "wire/resequencer.h"
 
 namespace leash::sim {
 
@@ -30,7 +34,7 @@ class PortOwner {
   virtual void leave() = 0;
 };
 
-class Port final : public wire::Network {
+class Port final : public wire::Network, private wire::Sessions {
  public:
   Port(const lab::Scenario& scenario, NodeIndex node, Agenda& agenda, Fabric& fabric);
   Port(const Port&) = delete;
@@ -48,9 +52,12 @@ class Port final : public wire::Network {
   void sever(wire::Node& logic, LinkId link);
   void arrive(Packet packet);
 
-  LinkId dial(const std::string& address) override;
-  void close(LinkId link) override;
-  void send(LinkId link, std::string_view bytes) override;
+  LinkId dial(const std::string& address) override { return bundles_->dial({}, address); }
+  void close(LinkId link) override { bundles_->close(link); }
+  void send(LinkId link, std::string_view bytes) override { bundles_->send(link, bytes); }
+  [[nodiscard]] std::size_t frame_interface(LinkId link) const override {
+    return bundles_->frame_interface(link);
+  }
 
   [[nodiscard]] Processor& processor() { return processor_; }
   // The link on which the newest datagram came.
@@ -61,25 +68,35 @@ class Port final : public wire::Network {
   [[nodiscard]] std::int64_t frame_bytes() const { return frame_bytes_; }
 
  private:
+  // One session.
   struct Link {
     enum class State : std::uint8_t { kClosed, kDialling, kAccepted, kUp };
 
     State state = State::kClosed;
+    std::uint8_t interface = 0;
     NodeIndex peer = 0;
     LinkId far{};  // The peer's id for it.
     std::uint64_t sent = 0;
-    std::uint64_t newest = 0;    // The highest sequence number received.
     std::uint32_t attempts = 0;  // At a handshake.
     std::uint32_t backlog = 0;   // Its datagrams in `backlog_`.
     Duration redial_at{};
     Duration crossed_at{};     // When its last message leaves the wires.
     io::QueuedPackets queued;  // A relay's. Other nodes have one for all of their links.
+    wire::Resequencer order;
   };
 
   struct Waiting {
     Duration since;
     Packet packet;
   };
+
+  [[nodiscard]] std::size_t interfaces() const override { return interfaces_; }
+  LinkId dial_session(const std::string& site, const std::string& address,
+                      std::size_t interface) override;
+  void close_session(LinkId session) override;
+  void send_in(LinkId session, std::string_view bytes, wire::Mark mark) override;
+  [[nodiscard]] Instant now() const override { return clock_.read(agenda_.now()); }
+  void wake_by(Instant time) override;
 
   LinkId add(const Link& link);
   // Null unless it is open. Valid until the next add().
@@ -93,9 +110,11 @@ class Port final : public wire::Network {
   void continue_dialling(const Packet& packet);
   void send_and_await(LinkId id, int flight);
   void send_flight(Packet packet);
-  void bring_up(wire::Node& logic, LinkId id);
+  void on_wake();
+  void release_held(wire::Node& logic, LinkId session);
+  void deliver(wire::Node& logic, LinkId session, std::uint64_t number, std::string_view datagram);
+  bool take_into_use(wire::Node& logic, LinkId session, std::string_view datagram);
   Duration cross_wires(Link& link, Duration leaves_in, std::size_t bytes);
-  [[nodiscard]] Instant now() const { return clock_.read(agenda_.now()); }
 
   const lab::Scenario& scenario_;
   NodeIndex node_;
@@ -104,6 +123,10 @@ class Port final : public wire::Network {
   lab::SkewedClock clock_;
   PortOwner* owner_ = nullptr;
   std::vector<Link> links_{1};  // Indexed by LinkId.
+  std::size_t interfaces_ = 1;
+  std::optional<wire::Bundles> bundles_;  // Made anew for each process.
+  Instant wakes_at_ = kNever;
+  std::set<LinkId> reordered_;  // Sessions whose packets may wait for earlier ones.
   LinkId last_heard_{};
   bool holding_ = false;
   Processor processor_;
