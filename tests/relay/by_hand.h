@@ -82,7 +82,8 @@ class ByHand : public testing::Test {
     beat.set_sent_us(((now_ - kStart) * clock_rate_).count());
     EXPECT_TRUE(robot.on_heartbeat(now_, beat));
     airtime_.on_heartbeat(now_, robot);
-    if (robot.prospect.generation == 0) review_prospect(now_, robot, pool_);
+    Predictor afresh;
+    if (robot.prospect.generation == 0) review_prospect(now_, robot, pool_, afresh);
   }
 
   // Its next frame comes now.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "relay/timing/predictor.h"
 #include "relay/timings.h"
 
 namespace leash::relay {
@@ -27,6 +28,33 @@ class CruiseTest : public testing::Test {
 
   wire::Profile profile_ = usual_profile();
 };
+
+TEST_F(CruiseTest, LikeRobotsShareOnePredictionForAMoment) {
+  const Instant now(1h);
+  const Service service{usual_latency(0.25)};
+  Predictor predictor;
+  const auto is_worked_out = [&](Instant at, std::uint32_t camera_us) {
+    profile_.set_camera_us(camera_us);
+    const std::uint64_t before = predictor.worked_out();
+    EXPECT_FALSE(predictor.predict(at, timing(), service, true).empty());
+    return predictor.worked_out() > before;
+  };
+  EXPECT_TRUE(is_worked_out(now, 0));
+  EXPECT_FALSE(is_worked_out(now, 500));
+  EXPECT_TRUE(is_worked_out(now, 40'000));
+  EXPECT_TRUE(is_worked_out(now + 1s, 0));
+}
+
+TEST_F(CruiseTest, PredictionsRunOutUntilLaterTurnsAndUrgentOnesLast) {
+  Predictor predictor;
+  for (int robot = 0; robot < 1000 && predictor.can_afford(false); ++robot) {
+    predictor.predict(Instant(1h), timing(), {usual_latency(0.25)}, true);
+  }
+  EXPECT_FALSE(predictor.can_afford(false));
+  EXPECT_TRUE(predictor.can_afford(true));
+  predictor.refill(1);
+  EXPECT_TRUE(predictor.can_afford(false));
+}
 
 TEST_F(CruiseTest, JoinedLeasesReachTopSpeed) {
   const Cruises all = cruises(timing(), {steady_latency(0.25)});

@@ -55,7 +55,7 @@ class OddInput : public ByHand {
 
   Random random_{1};
   Counts counts_;
-  Scheduler scheduler_{fleet_, pool_, counts_, 15s, 1, [](Instant, RobotLink&) {}};
+  Scheduler scheduler_{fleet_, pool_, counts_, 15s, Ride::kAuto, 1, [](Instant, RobotLink&) {}};
 };
 
 TEST_F(OddInput, KeepsNoHonestRobotFromItsTurns) {

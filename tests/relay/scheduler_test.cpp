@@ -35,7 +35,7 @@ class SchedulerTest : public ByHand {
   }
 
   Counts counts_;
-  Scheduler scheduler_{fleet_, pool_, counts_, 15s, 1, [](Instant, RobotLink&) {}};
+  Scheduler scheduler_{fleet_, pool_, counts_, 15s, Ride::kAuto, 1, [](Instant, RobotLink&) {}};
 };
 
 TEST_F(SchedulerTest, LevelsAreSlotsForEachUnitOfWeight) {

@@ -68,6 +68,9 @@ RelayConfig read_relay_config(config::Table root) {
   options.max_wait = root.duration("max_wait_s", options.max_wait, {1, 3600});
   options.uplink = root.choice("uplink", options.uplink,
                                {{"paced", relay::Uplink::kPaced}, {"all", relay::Uplink::kAll}});
+  options.ride = root.choice(
+      "ride", options.ride,
+      {{"auto", Ride::kAuto}, {"smooth", Ride::kSmooth}, {"furthest", Ride::kFurthest}});
 
   config.listen = read_address(root, "listen", fmt::format("[::]:{}", reached.port));
   config.http = read_address(root, "http", fmt::format("127.0.0.1:{}", reached.port));

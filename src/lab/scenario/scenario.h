@@ -15,6 +15,7 @@
 
 #include "base/random.h"
 #include "base/result.h"
+#include "base/ride.h"
 #include "base/unnamed.h"
 #include "config/document.h"
 #include "guard/limits.h"
@@ -154,6 +155,7 @@ struct RelayGroup {
   NodeRange founders;  // The rest join late, and nobody is given their addresses.
   Duration max_wait = 15s;
   bool uplink_all = false;
+  Ride ride = Ride::kAuto;
 };
 
 struct Node {

@@ -31,6 +31,12 @@ class Processor {
     return spend(now, kPerMessage + static_cast<std::int64_t>(datagrams) * kPerDatagram);
   }
   void shake_hands(Duration now) { spend(now, kPerFlight); }
+  // A relay has predicted so many cruises, and weighed so many robots for their turns.
+  void schedule(Duration now, std::uint64_t cruises, std::uint64_t visits) {
+    const Fine cost = static_cast<std::int64_t>(cruises) * kPerCruise +
+                      static_cast<std::int64_t>(visits) * kPerVisit;
+    if (cost > 0ns) spend(now, cost);
+  }
 
   [[nodiscard]] Duration free_at() const { return std::chrono::floor<Duration>(free_at_); }
 
@@ -52,9 +58,11 @@ class Processor {
   using Fine = std::chrono::nanoseconds;
 
   static constexpr Fine kPerWake = 45us;
-  static constexpr Fine kPerMessage = 12us;
+  static constexpr Fine kPerMessage = 11us;
   static constexpr Fine kPerDatagram = 600ns;
   static constexpr Fine kPerFlight = 100us;
+  static constexpr Fine kPerCruise = 15us;
+  static constexpr Fine kPerVisit = 600ns;
 
   Duration spend(Duration now, Fine cost) {
     if (now > free_at_) {

@@ -34,7 +34,8 @@ inline relay::Options relay_options(const Scenario& scenario, NodeIndex node, st
           .address = std::move(address),
           .relays = std::move(relays),
           .max_wait = scenario.relays.max_wait,
-          .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced};
+          .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
+          .ride = scenario.relays.ride};
 }
 
 inline server::Options server_options(const Scenario& scenario, NodeIndex node,

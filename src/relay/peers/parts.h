@@ -7,6 +7,7 @@
 
 #include "relay/cluster/fitness.h"
 #include "relay/cluster/mesh.h"
+#include "relay/cluster/overload.h"
 #include "relay/cluster/supply.h"
 #include "relay/counts.h"
 #include "relay/orders/marshal.h"
@@ -26,7 +27,7 @@ struct Parts {
         mesh(options.name, options.address, options.relays, network, seed),
         fleet(network),
         pool(network),
-        scheduler(fleet, pool, counts, options.max_wait, seed, std::move(tell)),
+        scheduler(fleet, pool, counts, options.max_wait, options.ride, seed, std::move(tell)),
         delivery(fleet, pool, counts, options.on_plan),
         replica(now, options.name, std::move(options.orders), mesh) {}
 
@@ -38,6 +39,7 @@ struct Parts {
   Scheduler scheduler;
   Delivery delivery;
   Fitness fitness;
+  Overload overload;
   Supply supply;
   Replica replica;
   Marshal marshal{replica, fleet, pool};

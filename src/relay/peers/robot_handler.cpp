@@ -78,15 +78,15 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   echo.set_alarm(alarm);
   parts_.scheduler.describe(robot, echo);
   // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
-  if (parts_.fitness.turns_away(robot.name))
+  if (parts_.overload.turns_away(robot.name))
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
   // A lower welcome would outrank even that the other relay's servers are too late.
   if (dead_end_) echo.set_reach(std::min(echo.reach(), 1U));
   if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
-  echo.set_throttle_ms(parts_.fitness.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
+  echo.set_throttle_ms(parts_.overload.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
   robot.send_echo(message, unasked,
-                  parts_.options.uplink == Uplink::kAll && !parts_.fitness.overloaded());
+                  parts_.options.uplink == Uplink::kAll && !parts_.overload.sheds());
 }
 
 void RobotHandler::send_away_if_closed() {

@@ -3,10 +3,15 @@
 #include <algorithm>
 #include <optional>
 
+#include "wire/throttle.h"
+
 namespace leash::relay {
 namespace {
 
 constexpr float kLevelOfNoNeed = 1e9;
+// In the mean, of all the servers whose slots are at work. So a small pool loses nothing in
+// failover.
+constexpr Duration kOffersApart = 2ms;
 
 }  // namespace
 
@@ -34,7 +39,7 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
   wire::Answer& answer = *message.mutable_answer();
   if (answer.request() == 0) {
     answer.set_server(server.name);
-    if (server.tier != nullptr) server.tier->overhear(answer);
+    server.overhear(answer);
     if (answer.has_output() && is_cleared(server)) on_copy(now, message);
     return true;
   }
@@ -62,7 +67,8 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   if (!parts_.pool.on_offer(now, server, offer)) return;
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
   parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
-  if (cleared && server.serving(now)) parts_.fitness.on_server_heard(now, parts_.pool.lenders());
+  if (cleared && server.serving(now))
+    parts_.fitness.on_server_heard(now, parts_.pool.lenders(), parts_.overload.throttle());
   while (const std::optional<Job> job = server.next_overdue(now)) {
     parts_.delivery.on_overdue(now, server, *job);
   }
@@ -81,8 +87,10 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   }
   need.set_offer_sent_us(offer.sent_us());
   need.set_closed(parts_.fitness.draining());
-  server.throttle = parts_.fitness.throttle_for(server.channel.link());
+  server.throttle = parts_.overload.throttle_for(server.channel.link());
   need.set_throttle_ms(server.throttle / 1ms);
+  server.offer_period = std::min(parts_.pool.lenders() * kOffersApart, wire::kLongestOfferPeriod);
+  need.set_offer_period_ms(server.offer_period / 1ms);
   server.channel.send(message);
   parts_.mesh.serve_directory(now, offer.directory_digest(), server.directory_feed, server.channel);
 }

@@ -56,11 +56,12 @@ struct Prospect {
   bool pin_is_erratic = false;  // And so this is its fallback.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.
   int rank = 0;
-  double speed = 0;    // On its best tier.
-  double call_s = 0;   // Likewise.
-  int batch = 1;       // Likewise.
-  double need = 0;     // The slots that its turn takes, in the mean over those that it can use.
-  double metre_s = 0;  // That its first metre takes, likewise.
+  double speed = 0;     // On its best tier.
+  double call_s = 0;    // Likewise.
+  int batch = 1;        // Likewise.
+  bool smooth = false;  // Likewise.
+  double need = 0;      // The slots that its turn takes, in the mean over those that it can use.
+  double metre_s = 0;   // That its first metre takes, likewise.
   std::uint64_t generation = 0;  // The pool's. Zero: it must be worked out again.
   Instant made = Instant::min();
 

@@ -3,12 +3,16 @@
 #pragma once
 
 #include "base/random.h"
+#include "base/ride.h"
 #include "relay/robots/fleet.h"
 #include "relay/servers/pool.h"
+#include "relay/timing/predictor.h"
 
 namespace leash::relay {
 
-// Moves the size of each tier's batches toward the best, judging by one robot that is drawn.
-void plan_batches(Instant now, const Fleet& fleet, Pool& pool, Random& random);
+// Chooses each tier's ride, and moves the size of its batches toward the best, judging by one robot
+// that is drawn.
+void plan_batches(Instant now, const Fleet& fleet, Pool& pool, Ride ride, Predictor& predictor,
+                  Random& random);
 
 }  // namespace leash::relay

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "relay/robots/robot_link.h"
@@ -47,7 +48,8 @@ class Bookings {
   [[nodiscard]] std::uint64_t barred(const RobotLink& robot) const;
 
   Pool& pool_;
-  std::vector<RobotLink*> robots_;  // Highest rank first.
+  std::vector<RobotLink*> robots_;               // Highest rank first.
+  std::map<std::uint64_t, double> best_yields_;  // Of the last search, by Prospect::peers.
   double usable_ = 1;
   std::uint64_t kept_ = 0;
 };

@@ -1,0 +1,36 @@
+// A relay that is short of processor time asks for less. It first throttles heartbeats and offers,
+// which costs no metres. Only while that is not enough does it give fewer robots a turn
+// (journal/overload.md).
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "guard/units.h"
+
+namespace leash::relay {
+
+class Overload {
+ public:
+  // As Relay::on_load().
+  void on_load(Instant now, double busy_share);
+
+  // The most time that it asks for, beyond the usual, between one node's heartbeats or offers.
+  [[nodiscard]] Duration throttle() const { return throttle_; }
+  [[nodiscard]] Duration throttle_for(LinkId link, bool in_turn = false) const;
+  // A light throttle has not been enough, so the site should use more of its relays.
+  [[nodiscard]] bool strained() const { return strained_; }
+  // The share of its turns that the relay can keep up with.
+  [[nodiscard]] double usable() const { return usable_; }
+  [[nodiscard]] bool sheds() const { return usable_ < 1; }
+  // Always the same robots, so the others are left in peace.
+  [[nodiscard]] bool turns_away(const std::string& robot) const;
+
+ private:
+  Duration throttle_{};
+  double usable_ = 1;
+  std::optional<Instant> shed_at_;  // Last, under the present throttle.
+  bool strained_ = false;
+};
+
+}  // namespace leash::relay

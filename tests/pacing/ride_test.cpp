@@ -1,0 +1,37 @@
+// A pool that cannot give every robot a smooth ride.
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+// Four of these servers carry about 45 robots smoothly.
+audit::Report ride_of(int robots, std::string_view ride) {
+  return Simulated(fmt::format(R"(
+    warmup_s = 20
+    duration_s = 20
+    relays = {{count = 1, ride = "{}"}}
+    robots = {{count = {}, frame_kb = 4, camera_ms = 70, trip_m = [60, 80]}}
+    servers = {{count = 4, median_ms = 42, sigma = 0.06, tail_share = 0, batch = 5}}
+    faults = {{kind = "link", target = "pool", at_s = 0, delay_ms = 35}})",
+                               ride, robots))
+      .report;
+}
+
+TEST(Ride, IsSmoothOnAPoolThatIsALittleShortUnlessTheOperatorWantsMetres) {
+  const audit::Report usual = ride_of(50, "auto");
+  const audit::Report furthest = ride_of(50, "furthest");
+  EXPECT_LT(usual.jolts_per_m, 0.7 * furthest.jolts_per_m);
+  EXPECT_GT(usual.metres, 0.8 * furthest.metres);
+  EXPECT_LT(usual.wait_max_s, 15);
+}
+
+TEST(Ride, GoesForMetresOnAPoolThatIsFarShortUnlessTheOperatorWantsItSmooth) {
+  const audit::Report usual = ride_of(90, "auto");
+  const audit::Report smooth = ride_of(90, "smooth");
+  EXPECT_LT(smooth.jolts_per_m, 0.7 * usual.jolts_per_m);
+  EXPECT_GT(usual.metres, smooth.metres);
+  EXPECT_GT(smooth.metres, 0.6 * usual.metres);
+}
+
+}  // namespace
+}  // namespace leash::sim
