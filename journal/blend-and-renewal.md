@@ -56,6 +56,13 @@ from the expiry, which is what the base does if the board freezes.
 - An earlier prototype took a blended stop for an eased one, and refused it shorter steps. That cost ticks in 2 of 1,000 fleets.
 - The relay counts the blend as brake / (brake + acceleration) of a lease, since the speed is held and not raised.
 
+A relay that counts on the blend calls less often. Against one that ignores it, for 40 s on two seeds:
+
+| the relay | `empty` | `strict-board` | `uneven` | `batching` | share of ticks driven in the second after a roomy pool slows by half, three seeds |
+| --- | --- | --- | --- | --- | --- |
+| **counts it** | 0.244 / 16.6 / 4.4 / 91 | 0.085 / 35.1 / 6.8 / 170 | 0.277 / 17.5 / 3.8 / 45 | 13.77 / 9.3 / 2.9 / 21 | 0.86, 0.92, 0.89 |
+| ignores it | 0.239 / 16.9 / 4.2 / 78 | 0.087 / 36.6 / 6.7 / 161 | 0.270 / 16.6 / 3.6 / 46 | 13.63 / 8.8 / 2.5 / 20 | 0.93, 0.90, 0.93 |
+
 A blend that also accelerates until the expiry gave 0.089 against 0.084. It is faster than the full brake, and was refused.
 
 ## The renewal
