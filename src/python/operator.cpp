@@ -35,7 +35,7 @@ py::object carry_out(const std::function<Result<Reply>()>& command) {
 
 // `act` takes the Operator, the Robots, the Manner, and then the verb's own arguments.
 template <typename... Own>
-void bind_verb(py::class_<Operator>& type, const char* name, auto act, auto... own_names) {
+void bind_verb(py::class_<Operator>& type, const char* name, auto act, const auto&... own_names) {
   type.def(
       name,
       [act](const Operator& self, Own... own, const std::string& why, bool all,
