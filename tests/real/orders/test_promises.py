@@ -126,7 +126,8 @@ def test_a_lone_relay_confirms_only_from_a_disk_that_works(site):
     assert refused.returncode == 2 and "it is damaged" in refused.stderr
 
 
-def test_a_robot_that_the_order_never_reaches_gets_no_plans(make_site):
+@pytest.mark.parametrize("verb", [["hold"], ["limit", 0.1]])
+def test_a_robot_that_the_order_never_reaches_gets_no_plans(make_site, verb):
     """Its reason is so long that the order is the only large message to the robot."""
     site = make_site(proxied=True)
     desk = Desk(site)
@@ -137,7 +138,7 @@ def test_a_robot_that_the_order_never_reaches_gets_no_plans(make_site):
     robot = site.robot().drives()
     radios = set(proxy.late)
     proxy.deliver = lambda data, to: (to in radios and len(data) > 500) or deliver(data, to)
-    given = desk("hold", "--all", "--why", "x" * 500, "--wait", "--timeout", 2, exit=4)
+    given = desk(*verb, "--all", "--why", "x" * 500, "--wait", "--timeout", 2, exit=4)
     assert [entry["robot"] for entry in given["not_obeying"]] == ["robot-1"]
     assert stand(robot) and robot.do("robot.restraints()") == []
     desk("lift", given["id"])

@@ -1,0 +1,79 @@
+# Operators' orders
+
+Area: orders. Status: current.
+
+## The problem
+
+The only way to stop 400 robots was to kill the relays, which took 2.2 s and blinded the page. An earlier prototype sent holds and limits through an
+MQTT broker. It held 400 robots in 0.3 s, but a restarted robot drove while 99 stood. When the broker died just after a lift, 59 of 100 robots kept
+the old limit. No log said who had ordered what. The fault in each case was that an order was a message, and not state.
+
+## The design
+
+Every node keeps a *book*: the orders in force, and the ids of all that were lifted. Merging is a union, so no old copy can undo anything, and no
+node is in charge. Each heartbeat, offer and greeting has the book's digest, and a relay sends the whole book to whoever has another. That is the
+directory's feed, which now also hurries after a change. The robot works out which orders bind it, since only the robot knows its position in time.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Agreement | A union, confirmed by two disks | Raft: two relays, the usual site, would take no hold while one is down. |
+| Lifted ids | Relays number orders in series, and the book has runs of numbers. 20,000 orders and lifts leave under 50 bytes. | Random ids: 8 bytes each for good, on every robot's radio. A horizon in time: it lifts an old order that only a relay which is down has. |
+| Who numbers an order | The first relay to answer, at the cost of one round trip | The operator's computer: a restored counter would reuse a lifted id. Each relay by itself: a retry would give two orders, and one lift would leave the other. |
+| What a robot is sent | The whole book | Only its own orders: a robot that moves to a stale relay cannot tell a lift from ignorance. |
+| Clearing a fault | An order that names that fault's random id | A bare "clear": replayed, it would clear a later fault. |
+
+These alternatives were reasoned about, and none was built.
+
+## A relay that returns while its peers are down
+
+With an empty disk, it cannot tell this from a new cluster whose other relays are yet to be installed. There it must steer at once, as 0.4.0 does.
+Always waiting for peers would also leave a site of two relays standing after any power cut that kills one.
+
+But a relay cannot steer without servers and robots. So those save the book too, under a MAC that only relays can make, and a relay uses no server
+that knows more than it does. The first idea was that they keep only a digest. That shows a relay that it is behind, but not what it lacks: a lone
+relay that lost its disk would stand for good, and one stolen robot could claim any digest. Sealed copies also bring back an order that reached a
+robot and no relay's disk, which `list` could otherwise never show.
+
+What is left is an assumption, in docs/orders.md. `catch_up = "relays"` removes it, and is off by default for the reasons above.
+
+## Checks
+
+**The model,** spec/orders.pml, has 1.2 million states, and each of its eight rules is needed. It found one flaw. A relay counted a peer as heard
+for good. It could hear A, miss an order that A and B then confirmed, hear B after a wipe, and believe that it had heard all. Now a peer counts
+only if it was heard in the last 3 s. The model has no time, so it treats a relay that has begun to catch up as one that is running and cut off.
+
+**The search** ran 3,000 trials with no failure. Its judge first failed 198 of 1,000. Those that were read were its own errors: it took a log's
+record to be from the start of its tick, called a plan that brakes fully toward a new limit too fast, and went on judging a hold after its lift.
+With one rule of the code taken out, 300 trials gave:
+
+| rule taken out | failures | also tested by |
+| --- | --- | --- |
+| a held robot gets no plans | 29 | a real robot whose radio drops the order |
+| a robot merges, and does not replace | 29 | |
+| a relay takes sealed copies | 1 | real and simulated relays that return alone |
+| a robot must confirm its orders first | 0 | a real robot whose radio drops a limit |
+| a relay waits to catch up | 0 | a real relay with an old disk and new servers |
+
+The search misses the last two because a book arrives well before any plan can. **Real processes** passed nine storms of kills, wipes, restores
+and cuts, in which the wheels' record was checked against the operator's.
+
+## Speed
+
+From the start of the command to each robot's first tick under the hold, by bench/hold.py. The real runs had all nodes on 4 cores of a busy virtual
+machine, with their files in memory, and five holds in each run.
+
+| fleet | half of the robots | 99% |
+| --- | --- | --- |
+| 200 real robots | 36 to 51 ms | 61 to 83 ms |
+| 300 | 46 to 64 ms | 95 to 132 ms |
+| 400, with the cores about 90% busy; two runs | 56 to 101 ms | 132 to 228 ms |
+| the simulated tenth of the region | 144 ms | 158 ms |
+| the simulated region, with the operator 26 to 34 ms from each site | 150 ms | 169 ms |
+
+The aims were 100 ms for 400 real robots, and 300 ms for the region. The first is not shown. On a LAN the floor is about 30 ms: 8 to start the
+program, and up to 20 for the tick. The rest grows with the robots on each core, so it is likely their queue for the processor. A higher priority
+for the relays (99 to 186 ms), and no push over standby links (112 to 196 ms), made no clear difference, so neither was kept. In the region, four
+and a half round trips are nearly all of the time: three for DTLS, one for the id, and the order's way there.
+
+While no order was ever given, each heartbeat and offer has 3 more bytes, and nobody waits: `scenarios/failover.toml` gives the same
+report, byte for byte, with the wait to catch up taken out.
