@@ -20,7 +20,7 @@ built before the mends and then frozen. [The manual](../docs/radios-and-places.m
   can learn of no others.
 - **A shared server lists every site that it can reach,** and the product chooses among them. Giving each server one site would drive
   better today, but that is scheduling, and the equipment must not do it.
-- **`reserved_slots` does nothing.** No config can say it. The report has a caveat, so that nobody reads a result as a test of reserves.
+- **`reserved_slots` did nothing** until [keys could say it](sites.md).
 - **`mid_cycle` draws from a long shift.** A random moment is likelier to fall in a long trip, so the stretch is drawn in proportion to its
   length. The region then starts with 56% of its pickers on a trip, and needs no warm-up of several trips.
 - **A scenario with places is sharded from 500 nodes,** and not 2,000, since each place has a relay at work. The tenth took 112 s on one

@@ -133,6 +133,14 @@ TEST_F(Sharing, ARelayThatLiesKeepsNoSiteFromWhatItIsOwed) {
   EXPECT_GT(mean_held(plain), 0.8 * 5);
 }
 
+TEST_F(Sharing, DISABLED_ARelayThatLiesGetsNoMoreThanItsCap) {
+  SiteRelay& stolen = add({.name = "stolen", .planned_slots = 2, .max_slots = 2}, 1e6);
+  stolen.lies = true;
+  add({.name = "plain", .planned_slots = 18}, 18);
+  start(20);
+  EXPECT_LT(mean_held(stolen), 3);
+}
+
 TEST_F(Sharing, SitesTakeTurnsOnFewerSlotsThanThereAreSites) {
   for (const char* name : {"a", "b", "c"}) add({.name = name}, 1);
   start(1);

@@ -103,6 +103,15 @@ def test_three_sites_share_a_pool_and_a_cut_line_is_named(make_region):
     assert region.says("no_relay", "hull: No relay answers", page)
 
 
+def test_a_thin_line_is_named(make_region):
+    region = make_region("york")
+    region.pool(1)
+    region.sites["york"].robot().drives()
+    nft("table inet line { chain in { type filter hook input priority 0; "
+        'iifname "york" meta l4proto udp limit rate over 15/second drop; }; }')
+    assert region.says("line_thin", "line is")
+
+
 def test_a_site_joins_and_a_pool_is_revoked_with_no_restart(make_region):
     region = make_region("leeds")
     region.pool(2)

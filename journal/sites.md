@@ -1,0 +1,64 @@
+# Sharing slots between sites
+
+Area: sites. Status: current.
+
+## The problem
+
+A server linked to four relays in all, and lent by robots' weight. With eight sites, four never moved. One site's burst cost each other site 58%.
+On the region's tenth, the worst site had a fresh share of 0.41, and robots changed relay 6,000 times a minute. [site-keys.md](site-keys.md) has the keys, and
+[the manual](../docs/sites.md) the rules.
+
+## Links
+
+An earlier prototype linked each server to four *cells*, from a table that a script had worked out. A server cannot know cells before it has links, so
+here it draws six *sites*, by a hash weighted by planned slots plus 5, and follows each site's own directory. Six and 5 were not tuned.
+
+A small pool cannot cover many sites by chance, and a site that no server has drawn can tell nobody. A visiting link would find it, at the cost
+of endless handshakes. Instead a server doubles its sites while one of them hears under six servers. It never narrows again, since a site would
+take its silence for a death.
+
+Shelters stay: they serve robots that reach only a reserve within one site.
+
+## Shares
+
+A site's level is (the worth that it holds, less 0.7 for each cell) over the lesser of what it wants and its plan. The 0.7, and 5% of worth for
+each 10 ms, are the earlier prototype's. Robots' weights are left out, since a site's keyring can issue any.
+
+The tenth, seed 1, for 25 s after 15. The last three rows also send calls ahead, book the air and have no known row.
+
+| | per server-s | fresh | worst site's | jolts a metre | stops in 100 m | longest wait, s | relay moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 8.09 | 0.770 | 0.528 | 1.92 | 22.5 | 11.1 | 1,806 |
+| **sites, by themselves** | 8.76 | 0.808 | 0.733 | 2.32 | 10.2 | 8.3 | 0 |
+| the same, with 0.2 for 0.7 | 9.16 | 0.836 | 0.786 | 2.28 | 5.8 | 5.6 | 0 |
+| each relay pleads for itself | 9.86 | 0.935 | 0.901 | 0.73 | 2.6 | 3.8 | 63 |
+| **each pleads for its whole site** | 9.90 | 0.937 | 0.907 | 0.66 | 2.3 | 3.8 | 2 |
+| the same, with 0.2 | 9.87 | 0.938 | 0.887 | 0.67 | 2.3 | 4.2 | 0 |
+
+0.2 drives further on a pool that is far too short, since it rounds up less for small sites. Once the pool sufficed it lost at the worst site, and after a
+lost zone its pace fell to 79% where that of 0.7 stayed at 84% or more. So 0.7 stays. A fleet with no sites drove the same 505.9 m before and after, to the last digit.
+
+**The ceiling.** With 90 GPUs in place of 60, the fourth row has a fresh share of 0.957 and 0.42 jolts, and drives no further. So better lending could win
+two points of fresh share at most. The rest is lost elsewhere, probably on the radios.
+
+**A wrong guess** was that each relay could plead for its own part of its site's plan. One stray robot at a standby was owed a slot, which the steering
+relay took by the rule within a site, and then lost to another site. Slots moved 6 times a second. By whole sites they move under once a second.
+
+## Relays that lie
+
+No server can count what a site holds from the others, and there is no master. These were weighed, on paper:
+
+| option | why not |
+| --- | --- |
+| Each slot has an owner by hash, who gets it on demand | No lie helps, but a site that is due three slots owns none one time in twenty. |
+| Each server divides its own time by the plans | Exact in the long run, but slots must keep moving, and a site cannot keep to its near pool. |
+| Servers pass sealed counts to each other through relays | Each node's traffic grows with the region. |
+| **Believe relays, until a site says that it lacks what it is owed** | Chosen. It costs nothing while the pool covers what is owed. |
+
+A server then goes by its own record of the last 10 s. The same rule gives sites turns when there are fewer slots than sites. Against a relay that always says
+it holds nothing, the others keep over 85% of what they are owed. With turns a quarter as eager they kept 83%. The liar gets the rest of the servers that link to
+it, which is an open bug.
+
+## Faults
+
+See [the manual's table](../docs/radios-and-places.md#how-leash-does-today), and [places.md](places.md) for the same before.
