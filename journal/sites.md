@@ -61,4 +61,19 @@ it, which is an open bug.
 
 ## Faults
 
-See [the manual's table](../docs/radios-and-places.md#how-leash-does-today), and [places.md](places.md) for the same before.
+`bench/media.py tenth --seeds 7301`, a seed that nothing was tuned on. No promise was broken. Sites did not yet book their lines, or choose a smooth ride.
+[places.md](places.md) has the same before.
+
+| fault | per server-s | fresh | worst site's fresh | jolts a metre | longest wait, s | pace from second 3 | 5 s after its end | struck site | other sites |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `none` | 9.89 | 0.938 | 0.915 | 0.67 | 4.4 | 100% | 100% |  |  |
+| `zone` | 9.46 | 0.866 | 0.833 | 1.34 | 6.2 | 86% | 102% |  |  |
+| `cloud` | 9.75 | 0.907 | 0.885 | 1.04 | 5.1 | 94% | 101% |  |  |
+| `line` | 9.72 | 0.911 | 0.869 | 0.93 | 5.4 | 94% | 101% | 86.8% | 100.0% |
+| `thin-line` | 9.49 | 0.883 | 0.625 | 0.91 | 22.6 | 86% | 103% | 20.2% | 98.2% |
+| `radios` | 9.08 | 0.817 | 0.649 | 0.75 | 23.9 | 68% | 109% | 35.9% | 99.7% |
+| `relays` | 9.54 | 0.894 | 0.601 | 0.65 | 23.6 | 88% | 103% | 17.9% | 100.4% |
+| `burst` | 10.4 | 0.862 | 0.620 | 0.86 | 28.3 | 115% | 102% | 217.9% | 100.2% |
+
+In `radios` and `relays`, the struck robots can reach nobody for 20 s. In `thin-line` they can, so its wait and its 20% are misses: the relay overfills the line.
+The wait in `burst` was not looked into. The added robots there use no radio, so that only the pool is short.
