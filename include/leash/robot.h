@@ -207,6 +207,10 @@ class Robot {
   // From now on only `version` may plan, or `fallback` while that is absent or fails. Empty: any.
   // A plan that is driving runs on, but no other version's starts once this has returned.
   void set_model(std::string version, std::string fallback = {});
+  // Which radio cell the robot is in, and its bit rate there (0: not known). Relays share a cell's
+  // air among the robots that name it. Leash reads this itself from a Wi-Fi card in this computer,
+  // so call it only behind a bridge or on another kind of radio, at each change.
+  void set_radio(std::string cell, double mbit_s = 0);
 
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is
   // driving. Safe in a signal handler.

@@ -1,5 +1,7 @@
 # Robots crawl on a shared radio that is over half full
 
+Area: radio. Status: fixed.
+
 **Found by** a model drawing links to test frames in parts. Robots whose frames, parity and heartbeats fill 60% or more of
 a radio often make half their speed. Eight on 2 Mbit/s, with 5% loss and a round trip of 50 ms, can make a tenth.
 
@@ -10,7 +12,6 @@ it counts slots and knows nothing of which robots share a radio.
 and never drove. Now the gaps between frames double while none arrives at any relay:
 `Paths.RobotsDoNotFloodACrowdedRadioWithFairQueues`.
 
-**Not fixed.** [Two other rules](../parts.md#pacing) did not help. Robots would have to take turns on a radio, as they do on a
-short pool.
+**Fixed** by [grants and booked air](../airtime.md). [Two other rules](../parts.md#pacing) had not helped. The same ends the jam of a full cell.
 
-**Test.** `tests/known-bugs/suites/crowded-radio-slows-robots.py`.
+**Tests.** `Paths.RobotsKeepTheirPaceOnARadioThatTheyMostlyFill`, and `Airtime.*` in `tests/media`.

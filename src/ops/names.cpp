@@ -30,7 +30,8 @@ bool wants_to_move(const RobotState& robot) {
 
 bool waits_for_slot(const RobotState& robot) {
   return state_of(robot) == wire::WAITING &&
-         (robot.cause() == wire::NO_TURN || robot.cause() == wire::NO_SERVERS);
+         ((robot.cause() == wire::NO_TURN && !robot.has_full_cell()) ||
+          robot.cause() == wire::NO_SERVERS);
 }
 
 bool has_task(const RobotState& robot) {

@@ -30,6 +30,8 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_pin_cause(view.pin_cause);
   robot.set_reason(view.reason);
   robot.set_doubled(view.doubled);
+  if (view.full_cell) robot.set_full_cell(*view.full_cell);
+  robot.set_air_lacking(static_cast<float>(view.air_lacking));
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);
   robot.set_weight(static_cast<float>(view.weight));
@@ -76,6 +78,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_standbys(snapshot.view.standbys);
   state.set_up_ms(snapshot.up / 1ms);
   state.set_short_of_slots(snapshot.view.short_of_slots);
+  if (const auto line = snapshot.view.line_mbit_s) state.set_line_mbit_s(static_cast<float>(*line));
   state.set_max_wait_ms(snapshot.max_wait / 1ms);
   state.set_build(std::string(build()));
   state.set_keyring_digest(snapshot.keyring_digest);

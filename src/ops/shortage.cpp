@@ -22,7 +22,7 @@ bool all_are_carried(const RelayState& relay) {
   double wanting = 0, fresh = 0;
   for (const RobotState& robot : relay.robots()) {
     if (waits_for_slot(robot)) return false;
-    if (!wants_to_move(robot)) continue;
+    if (!wants_to_move(robot) || robot.has_full_cell()) continue;
     wanting += robot.rates().wanting_share();
     fresh += robot.rates().fresh_share();
   }
@@ -70,7 +70,7 @@ void ShortageMeter::see(Instant now, RelayState& relay) {
   }
   double longest_s = 0;
   for (const RobotState& robot : relay.robots()) {
-    if (!wants_to_move(robot) || robot.cause() > wire::NO_TURN) continue;
+    if (!wants_to_move(robot) || robot.cause() > wire::NO_TURN || robot.has_full_cell()) continue;
     sums_.wanting_s += step_s * robot.rates().wanting_share();
     sums_.fresh_s += step_s * robot.rates().fresh_share();
     sums_.metres += step_s * robot.rates().metres_per_s();

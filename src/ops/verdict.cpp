@@ -112,6 +112,7 @@ class Judge {
     judge_pool();
     judge_driving();
     if (findings_.empty()) add_no_failure();
+    judge_radio();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
     return std::move(findings_);
   }
@@ -373,6 +374,39 @@ class Judge {
         "{} still waiting for a metre after {}: {}.{}",
         part_of(starved.size(), fleet_.robots, "robot"), rough_time(limit_s), some_of(starved),
         planned ? " The model's plans tell some to stay where they are." : "");
+  }
+
+  // Like a short pool, it is no failure until waits grow long.
+  void judge_radio() {
+    std::set<std::string_view> cells;
+    std::size_t robots = 0;
+    double lacking = 0, longest_s = 0;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      const RobotState& state = robot.state;
+      if (!state.has_full_cell() || !wants_to_move(state)) continue;
+      cells.insert(state.full_cell());
+      ++robots;
+      lacking += state.air_lacking();
+      longest_s = std::max(longest_s, state.waited_ms() / 1e3);
+    }
+    if (robots == 0) return;
+    std::erase_if(findings_, [](const Finding& found) { return found.level == Level::kWell; });
+    const bool unnamed = cells.erase("") > 0;
+    std::string which =
+        cells.empty()
+            ? ""
+            : fmt::format("{} {} full: {}. ", counted(cells.size(), "radio cell"),
+                          cells.size() == 1 ? "is" : "are", some_of({cells.begin(), cells.end()}));
+    if (unnamed) which += "Frames queue on their way from robots that name no radio cell. ";
+    add(longest_s > 2 * aim_s() ? Level::kWarning : Level::kShort, "radio_full",
+        "{}{} taking turns, with {:.0f}% of the air needed. More servers will not help there: add "
+        "channels, or send smaller frames.",
+        which, part_of(robots, fleet_.robots, "robot"),
+        100 * (1 - lacking / static_cast<double>(robots)));
+    // A cause goes before its effects.
+    std::rotate(
+        std::ranges::find(findings_.begin(), findings_.end() - 1, "long_waits", &Finding::cause),
+        findings_.end() - 1, findings_.end());
   }
 
   // That alone is not enough for green.

@@ -168,6 +168,7 @@ void bind_robot(py::module_& module) {
       .def("task_status", forward(&Robot::task_status), "task"_a)
       .def("tasks", forward(&Robot::tasks))
       .def("boot", forward(&Robot::boot))
+      .def("set_radio", forward(&Robot::set_radio), "cell"_a, "mbit_s"_a = 0)
       .def("set_model", forward(&Robot::set_model), "version"_a, "fallback"_a = "")
       .def("set_local_stop", forward(&Robot::set_local_stop), "stop"_a)
       .def("set_hold", forward(&Robot::set_hold), "hold"_a)

@@ -53,6 +53,9 @@ struct RobotView {
   std::vector<std::string> obeys;         // The ids of the orders that are for it.
   std::vector<std::string> disobeys;
   std::string held_by;  // One of them.
+  // Its radio cell, while that is full. Empty: it names none, and frames of such robots queue.
+  std::optional<std::string> full_cell;
+  double air_lacking = 0;  // The share of the air that the robots there want, and do not get.
 };
 
 // A robot that exited cleanly at rest.
@@ -84,14 +87,6 @@ struct ServerView {
   double loss = 0;  // Of the packets sent to it.
 };
 
-struct RadioCellView {
-  std::string name;  // Empty: the robots that name none.
-  int robots = 0;
-  bool full = false;
-  double lacking = 0;  // The share of the air that its robots want and do not get.
-  Duration queued{};   // By the median frame.
-};
-
 // What came of the frames that servers of one model version were given.
 struct Outcomes {
   std::uint64_t planned = 0;
@@ -120,10 +115,10 @@ struct View {
   // In the last hour, unless they have come back here since. They are not in `robots`.
   std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;
-  std::vector<RadioCellView> radio_cells;
-  std::set<std::uint64_t> drained_elsewhere;    // Boots of servers that other relays heard drain.
-  std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
-  std::vector<std::string> doubled_relays;      // Names that two running relays use.
+  std::optional<double> line_mbit_s;          // Of frames, while its site's line holds robots back.
+  std::set<std::uint64_t> drained_elsewhere;  // Boots of servers that other relays heard drain.
+  std::map<std::string, std::string> relays;  // Addresses by name, this relay's too.
+  std::vector<std::string> doubled_relays;    // Names that two running relays use.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
   std::map<std::string, Outcomes> outcomes;     // By model version.
   Histogram model_latency;                      // From a request to its answer.

@@ -151,6 +151,9 @@ void Bridge::subscribe_to_orders(Session& session) {
       settings.hold, kBool,
       [this](const Bool& hold, Origin origin) { orders_.on_hold(origin, hold.data); },
       watch(settings.hold));
+  follow(settings.radio, kString, [this](const String& radio, Origin) {
+    loop_.post([this, json = std::string(radio.data)] { dispatch_.on_radio(json); });
+  });
   follow(settings.model, kString, [this](const String& pin, Origin origin) {
     loop_.post([this, origin, json = std::string(pin.data)] { dispatch_.on_model(origin, json); });
   });

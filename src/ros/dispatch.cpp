@@ -28,6 +28,7 @@ struct Key {
   std::string_view kind = "a string";
 };
 constexpr Key kPinKeys[] = {{"version"}, {"fallback"}, {"replaces"}};
+constexpr Key kRadioKeys[] = {{"cell"}, {"mbit_s", &Json::is_number, "a number"}};
 constexpr Key kTaskKeys[] = {{"id"},
                              {"instruction"},
                              {"goal_image"},
@@ -52,6 +53,12 @@ Result<> check_keys(const Json& message, std::span<const Key> keys) {
     if (!(value.*key->is_right)()) return fail("{} must be {}", name, key->kind);
   }
   return {};
+}
+
+Result<Json> parse_radio(std::string_view text) {
+  Json message = TRY(parse_object(text));
+  TRY(check_keys(message, kRadioKeys));
+  return message;
 }
 
 Result<robot::Pin> parse_pin(std::string_view text) {
@@ -340,6 +347,13 @@ void Dispatch::on_model(const Origin& origin, const std::string& json) {
   if (const Result<robot::Pin> pin = parse_pin(chosen.value_or(""))) {
     robot_.set_model(pin->version, pin->fallback);
   }
+}
+
+void Dispatch::on_radio(const std::string& json) {
+  const Result<Json> radio = parse_radio(json);
+  if (!radio)
+    return warn_("a radio cell was refused, so the last one stays: " + radio.error().message);
+  robot_.set_radio(radio->value("cell", ""), radio->value("mbit_s", 0.0));
 }
 
 void Dispatch::on_answer(const host::Answer& answer, WallTime captured) {

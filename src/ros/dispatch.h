@@ -32,6 +32,7 @@ class Dispatch {
   void on_instruction(const Origin& origin, const std::string& text);
   void on_task(const Origin& origin, std::string_view json);
   void on_model(const Origin& origin, const std::string& json);
+  void on_radio(const std::string& json);
   void on_answer(const host::Answer& answer, WallTime captured);
   void on_task_end(const TaskStatus& status);
   // Tells the ends that on_task_end() has not been given yet.

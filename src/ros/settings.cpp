@@ -89,6 +89,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.task_list = names.read("task_list_topic", "leash/task_list");
   settings.answer = names.read("answer_topic", "leash/answer");
   settings.model = names.read("model_topic", "leash/model");
+  settings.radio = names.read("radio_topic", "leash/radio");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
   const bool apart =
@@ -161,6 +162,7 @@ std::string describe(const Settings& settings, const std::optional<bases::Keeper
       {"the list of tasks to", settings.task_list},
       {"answers to", settings.answer},
       {"model pins from", settings.model},
+      {"its radio cell from", settings.radio},
       {"speed limits from", settings.speed_limit},
       {"holds from", settings.hold},
       {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},

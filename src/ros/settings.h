@@ -33,6 +33,7 @@ struct Settings {
   std::string task_list;
   std::string answer;
   std::string model;
+  std::string radio;
   std::string speed_limit;
   std::vector<std::string> stops;
   std::string release;

@@ -578,8 +578,7 @@ TEST_F(Paths, RobotsDoNotFloodACrowdedRadioWithFairQueues) {
   EXPECT_LT(mbit_s_for(20s), 2);
 }
 
-// Their frames collide, and the relay asks for more in place of those that come late.
-TEST_F(Paths, DISABLED_RobotsKeepTheirPaceOnARadioThatTheyMostlyFill) {
+TEST_F(Paths, RobotsKeepTheirPaceOnARadioThatTheyMostlyFill) {
   radio_.shape = {.mbit_s = 2, .loss = 0.05, .delay = 50ms};
   start({.robots = 8, .frame_bytes = 6000, .expiry = 1000ms, .slots = 16});
   EXPECT_GT(speed_for(30s), 0.8);

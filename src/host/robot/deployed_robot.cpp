@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "host/robot/real_time.h"
+#include "host/robot/wifi.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/outlets.h"
 #include "keys/key_note.h"
@@ -58,6 +59,13 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
   for (const std::string& camera : config.options.cameras) add_filter(camera, false);
   network_.on_proven(io::KeyNoter(membership_.key_file, voice.warn));
   network_.drive(host_);
+  if (config.wifi != "off") {
+    wifi_ = watch_wifi(config.wifi == "auto" ? "" : config.wifi, [this](const AccessPoint& point) {
+      loop_.post([this, point] {
+        if (!told_radio_) host_.control()->set_radio(point.bssid, point.mbit_s);
+      });
+    });
+  }
   if (const auto top = describe_top(config.options.limits)) voice.warn(*top);
 }
 
@@ -134,6 +142,13 @@ void DeployedRobot::set_model(std::string version, std::string fallback) {
   const std::lock_guard lock(pin_mutex_);
   if (std::exchange(pin_, pin) == pin) return;
   loop_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });
+}
+
+void DeployedRobot::set_radio(std::string cell, double mbit_s) {
+  loop_.post([this, cell = std::move(cell), mbit_s] {
+    told_radio_ = true;
+    host_.control()->set_radio(cell, mbit_s);
+  });
 }
 
 void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -49,6 +50,8 @@ class DeployedRobot {
   void finish_task(TaskId id);
   void set_priority(TaskId id, double priority);
   void set_model(std::string version, std::string fallback);
+  // As in Control. From then on, what Linux says of its Wi-Fi is ignored.
+  void set_radio(std::string cell, double mbit_s);
   void shut_down();
 
   // `listener` is called on a thread of its own, which the destructor waits for. If it falls a
@@ -107,6 +110,8 @@ class DeployedRobot {
   OrderFile orders_;
   RobotHost host_;
   retention::Custodian custodian_;
+  bool told_radio_ = false;
+  std::jthread wifi_;
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
   std::function<void(const Answer&)> answer_listener_;  // Only the outlet's thread touches these.
   std::function<void(const TaskStatus&)> end_listener_;

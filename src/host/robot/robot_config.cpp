@@ -152,6 +152,10 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.pin = read_pin(root);
   options.priority = root.number("priority", 0, {0.01, 1'000});
   options.cameras = read_cameras(root);
+  if (root.has("wifi")) config.wifi = root.text("wifi");
+  if (config.wifi.empty() || config.wifi.size() >= IFNAMSIZ) {
+    root.refuse("wifi", R"(must be "auto", "off" or an interface's name, like "wlan0")");
+  }
   options.declared = read_declared(root, options.cameras);
   config.require_real_time = root.boolean("require_real_time", !options.declared.pretend_hardware);
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),

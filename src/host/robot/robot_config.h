@@ -22,6 +22,7 @@ struct RobotConfig {
   std::filesystem::path log_folder;
   retention::CustodySettings custody;
   Restraints::HowTo how_to;
+  std::string wifi = "auto";  // The interface whose access point is its radio cell, or "off".
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
   // That is not the default because a busy computer then makes it miss ticks. It is the default
   // for pretend hardware (journal/bugs/known-9-no-priority.md).

@@ -41,6 +41,21 @@ bool is_steady(const lab::Scenario& fleet) {
          std::ranges::none_of(fleet.nodes, starts_late);
 }
 
+std::int64_t server_count(const lab::Scenario& fleet) {
+  return std::ssize(fleet.nodes) - fleet.relays.nodes.end;
+}
+
+// Enough to work on every frame for as long as its answer could be used.
+std::int64_t ample_pool(const lab::Scenario& fleet) {
+  double slots = 0;
+  for (const lab::RobotGroup& group : fleet.robots) {
+    slots += group.nodes.size() * group.camera_fps * to_seconds(group.limits.accept_within);
+  }
+  const double slots_each =
+      static_cast<double>(fleet.slot_count()) / static_cast<double>(server_count(fleet));
+  return std::llround(std::ceil(slots / slots_each));
+}
+
 // Of the warm-up, and of the measured time.
 constexpr Duration kLongestProbe = 600s;
 
@@ -48,6 +63,7 @@ enum class Purpose : std::uint8_t {
   kDistance,  // Metres settle more slowly than the share does.
   kShare,
   kMostShare,  // No robot waits for a slot, so a few tell as much as many.
+  kCells,      // The pool is ample, and the sizes are those of the radios.
 };
 
 // Measures pools by simulating a sample of the fleet on each, several at a time.
@@ -76,14 +92,18 @@ class Prober {
   [[nodiscard]] std::int64_t broken_promises() const { return broken_promises_; }
 
  private:
-  Result<Outcome> probe(Duration expiry, std::int64_t servers, Purpose purpose) {
+  Result<Outcome> probe(Duration expiry, std::int64_t size, Purpose purpose) {
+    const bool of_cells = purpose == Purpose::kCells;
+    const std::int64_t servers = of_cells ? ample_pool(fleet_) : size;
     const bool steady = is_steady(fleet_);
     const Shape shape = sample_shape(fleet_, servers, purpose == Purpose::kMostShare, expiry);
     const Duration settled =
         std::clamp(from_seconds(kLeastRobotSeconds / shape.scale / fleet_.robot_count()),
                    purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare, kLongestProbe);
-    const Variant variant{expiry, shape, std::min(fleet_.warmup, kLongestProbe),
-                          std::min(fleet_.duration, steady ? settled : kLongestProbe)};
+    const Variant variant{
+        expiry, shape, std::min(fleet_.warmup, kLongestProbe),
+        std::min(fleet_.duration, steady ? settled : kLongestProbe),
+        of_cells ? static_cast<double>(size) / static_cast<double>(cell_count(fleet_)) : 1};
     const std::filesystem::path dir = scratch_.path() / std::to_string(++runs_);
     const Result<audit::Report> report =
         varied(fleet_, variant)
@@ -97,7 +117,7 @@ class Prober {
           "no robot wants to move in the measured time; see start_at_s, dwell_s and warmup_s");
     }
     broken_promises_ += report->broken_promises;
-    return Outcome{servers, report->fresh_share,
+    return Outcome{size, report->fresh_share,
                    report->metres / to_seconds(variant.duration) / shape.scale};
   }
 
@@ -107,21 +127,6 @@ class Prober {
   std::atomic<std::int64_t> broken_promises_ = 0;
   boost::asio::thread_pool cores_;
 };
-
-std::int64_t server_count(const lab::Scenario& fleet) {
-  return std::ssize(fleet.nodes) - fleet.relays.nodes.end;
-}
-
-// Enough to work on every frame for as long as its answer could be used.
-std::int64_t ample_pool(const lab::Scenario& fleet) {
-  double slots = 0;
-  for (const lab::RobotGroup& group : fleet.robots) {
-    slots += group.nodes.size() * group.camera_fps * to_seconds(group.limits.accept_within);
-  }
-  const double slots_each =
-      static_cast<double>(fleet.slot_count()) / static_cast<double>(server_count(fleet));
-  return std::llround(std::ceil(slots / slots_each));
-}
 
 Result<AtExpiry> answer_at(Duration expiry, const Question& question, Prober& prober) {
   const auto measure_for = [&](Purpose purpose) -> Measure {
@@ -139,6 +144,16 @@ Result<AtExpiry> answer_at(Duration expiry, const Question& question, Prober& pr
   const double share = at.reachable ? question.fresh_share : at.most_share - kNearlyMost;
   if (at.reachable || share >= kNearlyMost) {
     at.fewest = TRY(find_fewest(share, std::move(known), measure_for(Purpose::kShare)));
+  }
+  const auto strikes_cells = [](const lab::Fault& fault) {
+    return fault.kind == lab::FaultKind::kRadioDown;
+  };
+  if (const std::int64_t cells = cell_count(question.fleet);
+      cells > 0 && std::ranges::none_of(question.fleet.faults, strikes_cells)) {
+    const Outcome most = TRY(find_most(cells, measure_for(Purpose::kCells)));
+    const double wanted = std::min(question.fresh_share, most.fresh_share - kNearlyMost);
+    if (wanted >= kNearlyMost)
+      at.fewest_cells = TRY(find_fewest(wanted, {most}, measure_for(Purpose::kCells)));
   }
   return at;
 }
@@ -188,6 +203,12 @@ std::vector<std::string> remarks_on(const Answer& answer) {
 }
 
 }  // namespace
+
+std::int64_t cell_count(const lab::Scenario& fleet) {
+  std::int64_t cells = 0;
+  for (const lab::Radio& radio : fleet.radios) cells += radio.cells;
+  return cells;
+}
 
 Result<Answer> answer(Question question, int jobs) {
   if (question.fleet.robot_count() == 0) return fail("the fleet has no robots; give them a count");

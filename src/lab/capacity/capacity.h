@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ struct AtExpiry {
   // The smallest pool that gives the wanted share, or else comes within kNearlyMost of the most.
   // It has no servers if none is of any use.
   Outcome fewest;
+  // Likewise for the cells of all radios, in place of servers, on an ample pool.
+  std::optional<Outcome> fewest_cells;
 };
 
 struct Answer {
@@ -39,6 +42,8 @@ struct Answer {
   std::int64_t simulations = 0;
   std::int64_t broken_promises = 0;
 };
+
+std::int64_t cell_count(const lab::Scenario& fleet);
 
 // For expiries of 500 ms, 1,500 ms and the fleet's own. It forks, so call it before starting
 // threads.

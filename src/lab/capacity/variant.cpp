@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <cmath>
 #include <sstream>
 
 #include "base/time.h"
@@ -95,6 +96,13 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   if (shape.scale < 1 && can_spare_relays(fleet)) set_counts(root, "relays", {kSampleRelays});
   set_counts(root, "robots", shape.robots);
   set_counts(root, "servers", shape.servers);
+  for (std::size_t i = 0; i < fleet.radios.size() && variant.cells != 1; ++i) {
+    toml::table& radio = *tables_in(root, "radios")[i];
+    radio.insert_or_assign("cells",
+                           std::max(1L, std::lround(variant.cells * fleet.radios[i].cells)));
+    radio.insert_or_assign("crowded_cells",
+                           std::lround(variant.cells * fleet.radios[i].crowded_cells));
+  }
   if (root.contains("faults")) {
     toml::array kept;
     for (toml::table* fault : tables_in(root, "faults")) {

@@ -39,6 +39,7 @@ struct Variant {
   Shape shape;  // A fault strikes the same share of its group as before.
   Duration warmup{};
   Duration duration{};
+  double cells = 1;  // Times each radio's own.
 };
 
 Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant);

@@ -94,6 +94,12 @@ std::string to_text(const Answer& answer) {
                           km_an_hour, km_an_hour < 10 ? 2 : 0, metres_per_server_s(fleet, row));
     }
     text += verdict_on(at, wanted);
+    if (const std::optional<Outcome>& cells = at.fewest_cells) {
+      text += fmt::format(
+          "  With enough servers, {} needs about {} radio cell{}, and the scenario has {}.\n",
+          percent(cells->fresh_share), cells->servers, cells->servers == 1 ? "" : "s",
+          cell_count(fleet));
+    }
   }
   for (const std::string& remark : answer.remarks) text += '\n' + remark + '\n';
   return text;
@@ -113,6 +119,11 @@ std::string to_json(const Answer& answer) {
                         {"reachable", at.reachable},
                         {"needed", at.reachable ? fewest : nullptr},
                         {"nearly_most", at.reachable ? nullptr : fewest}});
+    if (const std::optional<Outcome>& cells = at.fewest_cells) {
+      expiries.back()["radio"] = {{"cells", cell_count(fleet)},
+                                  {"cells_needed", cells->servers},
+                                  {"fresh_share", cells->fresh_share}};
+    }
   }
   const Json json{{"robots", fleet.robot_count()},
                   {"duration_s", to_seconds(fleet.duration)},

@@ -173,6 +173,8 @@ class Robot:
         """On the same thread. If it falls a thousand behind, it misses some that are not done."""
     def set_model(self, version: str, fallback: str = "") -> None:
         """Only `version` may plan, or `fallback` while that is absent or fails. Empty: any."""
+    def set_radio(self, cell: str, mbit_s: float = 0) -> None:
+        """Its radio cell and bit rate, if this computer has no Wi-Fi card to tell them."""
     def set_local_stop(self, stop: bool) -> None:
         """Brakes from the next tick until it is released."""
     def set_hold(self, hold: bool) -> None:

@@ -22,6 +22,7 @@ class Overload {
   [[nodiscard]] bool strained() const { return strained_; }
   // The share of its turns that the relay can keep up with.
   [[nodiscard]] double usable() const { return usable_; }
+  [[nodiscard]] bool busy() const { return throttle_ > 0s; }
   [[nodiscard]] bool sheds() const { return usable_ < 1; }
   // Always the same robots, so the others are left in peace.
   [[nodiscard]] bool turns_away(const std::string& robot) const;

@@ -1,6 +1,7 @@
-// A robot's place on the radio. Only scheduler/airtime changes it.
+// A robot's place on the radio, and on its site's line. Only scheduler/airtime changes it.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 namespace leash::relay {
 
 struct RadioCell;
+class Resource;
 
 struct OnAir {
   // The frame that is in its cell's calendar. Each is half a frame before a capture.
@@ -18,13 +20,20 @@ struct OnAir {
 
   std::shared_ptr<RadioCell> cell;  // Never null while it is attached.
   double frame_s = 0;               // The air that a frame and its answers take.
-  double duty = 1;                  // The share of the time for which it has the air to drive.
-  double calls_each_s = INFINITY;   // That its part of the air carries.
-  bool rationed = false;            // Some robot of its cell has less air than slots.
+  Resource* line = nullptr;         // Likewise never null.
+  double line_mbit = 0;             // That a frame puts on the line, in the mean.
+  double duty = 1;                  // The share of the time for which both let it drive.
+  double calls_each_s = INFINITY;   // That its parts of them carry.
+  bool line_is_full = false;
+  int line_rows = 1;      // The frames of one call that it then takes without a long queue.
+  bool rationed = false;  // Some robot of its cell has less air than slots.
   // The least time from a message's stamp until its arrival, with the clocks' difference.
   double least_trip_s = INFINITY;
   double least_at_s = 0;
   std::optional<Asked> asked;
+
+  // The share of its turn's slots that it can use. With fewer frames, smaller batches pay.
+  [[nodiscard]] double claimed() const { return std::min(1.0, 2 * duty); }
 };
 
 }  // namespace leash::relay

@@ -21,10 +21,15 @@ constexpr double kUsualCapacity = 0.55;
 constexpr double kUsualBitsEachS = 100e6;
 // A frame may queue for this share of its stride, within these bounds. With no rate known, its own
 // time in the air counts as queueing.
-constexpr double kBearableShare = 0.08;
-constexpr double kLeastBearableS = 0.015;
-constexpr double kMostBearableS = 0.03;
+constexpr double kBearableShare = 0.045;
+constexpr double kLeastBearableS = 0.012;
+constexpr double kMostBearableS = 0.02;
+constexpr double kBearableFrames = 0.7;  // Of its own time in the air, if that is more.
 constexpr double kUnnamedBearableS = 0.045;
+// A router's queue is short, and drops what does not fit.
+constexpr double kLineBearableS = 0.009;
+constexpr double kLongestBurstS = 0.015;
+constexpr double kCallsInFarShare = 100;
 constexpr double kClocksDrift = 5e-4;
 // A frame takes so many times its forecast, since other devices have their part of the air.
 constexpr double kRealAir = 1.3;
@@ -35,14 +40,19 @@ constexpr std::size_t kCensusBytes = 900;
 constexpr std::size_t kBytesForACell = 14;
 constexpr Duration kNextCellsAfter = 400ms;
 constexpr Duration kWantLasts = 5s;
-// Denser strides gain little, and make every frame queue longer. They leave this share alone.
-constexpr double kKeptFromDenserStrides = 0.5;
+// Denser strides gain little, and make every frame queue longer. They leave this share alone,
+// or less by so many times their worth.
+constexpr double kKeptFromDenserStrides = 0.55;
+constexpr double kWorthOpens = 1;
+constexpr double kLeastKept = 0.1;
 // With less of a cell left, a frame that is overdue is more likely queued than lost.
 constexpr double kLeftForRetries = 0.3;
 // Of what a link of unknown rate can carry, about this share is booked.
 constexpr double kBookedOfUnnamed = 0.85;
 constexpr double kLeastShare = 0.02;
 constexpr double kSweepsInLacking = 30;
+
+double mbit_of(const RobotLink& robot) { return 8e-6 * robot.frame_bytes(); }
 
 double seconds_at(Instant now) { return to_seconds(now.time_since_epoch()); }
 
@@ -69,34 +79,58 @@ bool take_trial(double now_s, RadioCell& cell, double frame_s) {
   return true;
 }
 
+double sparest_calls(const RobotLink& robot) {
+  return 1 / robot.prospect.options.front().sparest().period_s;
+}
+
+void book_calls(const RobotLink& robot, double calls_each_s) {
+  for (const auto& [resource, cost] : crossings_of(robot)) resource->book(cost * calls_each_s);
+}
+
 struct Want {
   RobotLink* robot = nullptr;
-  double air = 0;
-  double weight = 1;
+  double cost = 0;  // Of a frame.
+  double calls_each_s = 0;
+
+  [[nodiscard]] double load() const { return cost * calls_each_s; }
+  [[nodiscard]] double level() const { return load() / robot->weight(); }
 };
 
-// What a robot does not want of its part goes to the others.
-void divide_air(std::span<Want> wants, double room) {
-  std::ranges::stable_sort(wants, {}, [](const Want& want) { return want.air / want.weight; });
+// Divides the room by weight. What a robot does not want of its part goes to the others. Returns
+// what they want in all.
+double ration(std::span<Want> wants, double room) {
+  double wanted = 0;
   double weight = 0;
-  for (const Want& want : wants) weight += want.weight;
-  double level = INFINITY;
   for (const Want& want : wants) {
-    if (want.air / want.weight > room / weight) {
-      level = room / weight;
-      break;
-    }
-    room -= want.air;
-    weight -= want.weight;
+    wanted += want.load();
+    weight += want.robot->weight();
+  }
+  if (wanted <= room) return wanted;
+  std::ranges::stable_sort(wants, {}, &Want::level);
+  for (const Want& want : wants.first(wants.size() - 1)) {
+    if (want.level() > room / weight) break;
+    room -= want.load();
+    weight -= want.robot->weight();
   }
   for (const Want& want : wants) {
-    want.robot->air.duty = std::min(1.0, level * want.weight / Airtime::need(*want.robot));
-    want.robot->air.calls_each_s = level * want.weight / want.robot->air.frame_s;
-    want.robot->air.rationed = level < INFINITY;
+    OnAir& air = want.robot->air;
+    air.calls_each_s = std::min(air.calls_each_s, room * want.robot->weight() / weight / want.cost);
+    air.duty = std::min(1.0, air.calls_each_s / sparest_calls(*want.robot));
   }
+  return wanted;
 }
 
 }  // namespace
+
+void Lack::update(double wanted, double room) {
+  share += ((wanted > room ? 1 - room / wanted : 0) - share) / kSweepsInLacking;
+  full.update(share);
+}
+
+std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
+  const OnAir& air = robot.air;
+  return {{{&air.cell->air, air.frame_s}, {air.line, air.line_mbit}}};
+}
 
 void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
   OnAir& air = robot.air;
@@ -107,6 +141,7 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
     air.cell.reset();
   }
   if (!robot.attached()) return;
+  air.line = &line_;
   const bool named = !radio.cell().empty();
   if (air.cell == nullptr) {
     std::shared_ptr<RadioCell>& cell = cells_[radio.cell()];
@@ -124,45 +159,67 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
 
 void Airtime::on_frame(Instant now, RobotLink& robot) {
   OnAir& air = robot.air;
+  // Its air has been spent.
+  if (air.asked && robot.turn &&
+      (air.asked->from_s > air.asked->wanted_s + robot.timing.frame_period_s() / 2 || air.rationed))
+    take_as_ripe(robot);
   forget_asked(now, robot);
   const double delay_s = delay_of(now, air, robot.held.sent_s);
-  if (robot.profile().radio().kbit_s() == 0) {
-    return air.cell->air.on_frame(air.frame_s, delay_s, kUnnamedBearableS);
-  }
-  const double stride_s = robot.servable() ? air.frame_s / need(robot) : INFINITY;
-  air.cell->air.on_frame(
-      air.frame_s, delay_s - kRealAir * air.frame_s,
-      std::clamp<double>(kBearableShare * stride_s, kLeastBearableS, kMostBearableS));
+  Resource& cell = air.cell->air;
+  cell.on_carried(air.frame_s);
+  if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
+  const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
+  cell.on_delay(delay_s - kRealAir * air.frame_s,
+                std::max(kBearableFrames * air.frame_s,
+                         std::clamp(kBearableShare * stride_s, kLeastBearableS, kMostBearableS)));
+}
+
+void Airtime::on_offer(const ServerLink& server) {
+  if (!server.beyond_line()) return;
+  line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), kLineBearableS);
+}
+
+void Airtime::on_answer(const RobotLink& robot, const Job& job) {
+  far_share_ += ((job.beyond_line ? 1 : 0) - far_share_) / kCallsInFarShare;
+  if (job.beyond_line) line_.on_carried(mbit_of(robot));
 }
 
 void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
   std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
+  line_.correct(now);
   for (const auto& [name, cell] : cells_) {
     cell->air.correct(now);
-    cell->robots = 0;
-    cell->heartbeats = cell->wanted = 0;
+    cell->heartbeats = 0;
   }
   std::unordered_map<const RadioCell*, std::vector<Want>> wants;
   for (RobotLink& robot : fleet.robots()) {
     if (!robot.attached()) continue;
-    RadioCell& cell = *robot.air.cell;
-    ++cell.robots;
+    OnAir& air = robot.air;
+    RadioCell& cell = *air.cell;
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
-    robot.air.duty = 1;
-    robot.air.calls_each_s = INFINITY;
-    robot.air.rationed = false;
-    if (!cell.air.limits() || !robot.wanting(now) || !robot.servable()) continue;
-    const double air = need(robot) * shares.duty_by_slots(robot);
-    cell.wanted += air;
-    wants[&cell].push_back({&robot, air, robot.weight()});
+    air.duty = 1;
+    air.calls_each_s = INFINITY;
+    air.rationed = false;
+    air.line_is_full = line_lack_.full.on();
+    air.line_rows =
+        static_cast<int>(std::clamp(kLongestBurstS * line_.capacity() / mbit_of(robot), 1.0, 1e3));
+    air.line_mbit = far_share_ * mbit_of(robot);
+    if ((cell.air.limits() || line_.limits()) && robot.wanting(now) && robot.servable()) {
+      wants[&cell].push_back(
+          {&robot, air.frame_s, sparest_calls(robot) * shares.duty_by_slots(robot)});
+    }
   }
+  std::vector<Want> of_line;
   for (const auto& [name, cell] : cells_) {
-    const double lacking =
-        cell->wanted > cell->air.room() ? 1 - cell->air.room() / cell->wanted : 0;
-    if (lacking > 0) divide_air(wants[cell.get()], cell->air.room());
-    cell->lacking += (lacking - cell->lacking) / kSweepsInLacking;
-    cell->full.update(cell->lacking);
+    cell->wanted = ration(wants[cell.get()], cell->air.room());
+    cell->lack.update(cell->wanted, cell->air.room());
+    for (const auto& [robot, cost, calls_each_s] : wants[cell.get()]) {
+      robot->air.rationed = cell->wanted > cell->air.room();
+      of_line.push_back(
+          {robot, robot->air.line_mbit, std::min(calls_each_s, robot->air.calls_each_s)});
+    }
   }
+  line_lack_.update(ration(of_line, line_.room()), line_.room());
 }
 
 void Airtime::describe(Instant now, wire::Census& census) const {
@@ -206,20 +263,19 @@ void Airtime::share_with(Instant now,
   }
 }
 
-std::vector<RadioCellView> Airtime::view() const {
-  std::vector<RadioCellView> views;
-  for (const auto& [name, cell] : cells_) {
-    if (name.empty() && !cell->air.limits()) continue;
-    views.push_back({.name = name,
-                     .robots = cell->robots,
-                     .full = cell->full.on(),
-                     .lacking = cell->lacking,
-                     .queued = from_seconds(cell->air.queued_s())});
-  }
-  return views;
+void Airtime::describe(const RobotLink& robot, RobotView& view) {
+  const RadioCell& cell = *robot.air.cell;
+  if (!cell.lack.full.on()) return;
+  view.full_cell = cell.name;
+  view.air_lacking = cell.lack.share;
+}
+
+std::optional<double> Airtime::line_mbit_s() const {
+  return line_lack_.full.on() && line_.limits() ? std::optional(line_.capacity()) : std::nullopt;
 }
 
 void Airtime::reset() {
+  line_.reset(0);
   for (const auto& [name, cell] : cells_) cell->air.reset(cell->heartbeats);
 }
 
@@ -229,40 +285,54 @@ bool Airtime::has_room_for_retries(const RobotLink& robot) {
   return !air.jammed() && air.left() >= kLeftForRetries * air.room();
 }
 
-double Airtime::need(const RobotLink& robot) {
-  return robot.air.frame_s / robot.prospect.options.front().sparest().period_s;
+bool Airtime::admits(const RobotLink& robot) {
+  return std::ranges::all_of(crossings_of(robot), [&](const Crossing& crossing) {
+    return crossing.resource->admits(crossing.cost * sparest_calls(robot));
+  });
 }
+
+bool Airtime::keeps(const RobotLink& robot) {
+  return std::ranges::all_of(crossings_of(robot), [&](const Crossing& crossing) {
+    return crossing.resource->keeps(crossing.cost * sparest_calls(robot));
+  });
+}
+
+void Airtime::book(const RobotLink& robot) { book_calls(robot, sparest_calls(robot)); }
 
 // All robots of a cell take one step before any takes two.
 void Airtime::allow_strides(std::span<RobotLink* const> robots) {
   std::vector<RobotLink*> rising;
   for (RobotLink* robot : robots) {
-    const bool limited = robot->air.cell->air.limits();
+    const bool limited = robot->air.cell->air.limits() || robot->air.line->limits();
     robot->turn->air_yield = limited ? INFINITY : 0;
     if (limited) rising.push_back(robot);
   }
-  std::vector<std::pair<Resource*, double>> held;
+  std::vector<std::pair<const RobotLink*, double>> held;
   for (std::size_t step = 1; !rising.empty(); ++step) {
     std::erase_if(rising, [&](RobotLink* robot) {
       const auto& strides = robot->prospect.options.front().strides;
       if (step >= strides.size()) return true;
-      Resource& air = robot->air.cell->air;
-      const double more =
-          robot->air.frame_s * (1 / strides[step].period_s - 1 / strides[step - 1].period_s);
-      if (air.full() || more > air.left() - kKeptFromDenserStrides * air.room()) return true;
-      air.book(more);
-      held.emplace_back(&air, more);
+      const Stride& last = strides[step - 1];
+      const double more = 1 / strides[step].period_s - 1 / last.period_s;
+      // What its further calls add, as a share of what each of the others does.
+      const double worth = (strides[step].speed - last.speed) / (more * last.speed * last.period_s);
+      const double kept = std::clamp(kKeptFromDenserStrides - kWorthOpens * worth, kLeastKept, 1.0);
+      const auto lacks = [&](const Crossing& crossing) {
+        const Resource& resource = *crossing.resource;
+        return resource.full() || resource.left() < more * crossing.cost + kept * resource.room();
+      };
+      if (std::ranges::any_of(crossings_of(*robot), lacks)) return true;
+      book_calls(*robot, more);
+      held.emplace_back(robot, more);
       robot->turn->air_yield = strides[step].yield;
       return false;
     });
   }
-  for (const auto& [air, more] : held) air->book(-more);
+  for (const auto& [robot, more] : held) book_calls(*robot, -more);
 }
 
 void Airtime::book_strides(std::span<RobotLink* const> robots) {
-  for (RobotLink* robot : robots) {
-    robot->air.cell->air.book(robot->air.frame_s / stride_s(*robot) - need(*robot));
-  }
+  for (RobotLink* robot : robots) book_calls(*robot, 1 / stride_s(*robot) - sparest_calls(*robot));
 }
 
 void Airtime::stagger(Instant now, RobotLink& robot) {
@@ -289,11 +359,12 @@ void Airtime::stagger(Instant now, RobotLink& robot) {
 
   // The first that the robot could still be told to send.
   const double missed = std::ceil((now_s + 2 * one_way_s - to_queue_s - *from_s) / period_s);
+  // A cell that has proved to carry more than was forecast takes less for each frame.
+  const double stretch = std::min(kBookedOfUnnamed / cell.air.capacity(),
+                                  robot.profile().radio().kbit_s() > 0 ? kRealAir : HUGE_VAL);
   const Calendar::Entry first{robot.channel.link(),
                               *from_s + std::max(0.0, missed) * period_s + to_queue_s,
-                              air.frame_s * (robot.profile().radio().kbit_s() > 0
-                                                 ? kRealAir
-                                                 : kBookedOfUnnamed / cell.air.capacity())};
+                              stretch * air.frame_s};
   const double at_s = cell.calendar.place(now_s, first, period_s);
   air.asked = {*std::exchange(from_s, at_s - to_queue_s), at_s - to_queue_s};
 }

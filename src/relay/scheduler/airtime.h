@@ -1,8 +1,10 @@
 // Books each radio cell's air as slots are booked, and staggers the frames within it.
 //
 // Robots that name no cell are taken to share one, which limits nothing until their frames queue.
+// The line from the relay's site to shared servers is booked in the same way.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -18,6 +20,22 @@
 
 namespace leash::relay {
 
+// How far a resource falls short of what robots want of it.
+struct Lack {
+  void update(double wanted, double room);
+
+  double share = 0;  // A fading mean.
+  Hysteresis full{0.1, 0.03};
+};
+
+// What one of a robot's frames takes of a resource.
+struct Crossing {
+  Resource* resource = nullptr;
+  double cost = 0;
+};
+// Its radio cell, and then the line.
+std::array<Crossing, 2> crossings_of(const RobotLink& robot);
+
 struct RadioCell {
   std::string name;
   std::uint32_t hash = 0;
@@ -25,29 +43,34 @@ struct RadioCell {
   Calendar calendar;
   double next_trial_s = -HUGE_VAL;
   // As of the last sweep.
-  int robots = 0;
   double heartbeats = 0;  // Their air.
   double wanted = 0;      // The air that they would use, with the slots that they could have.
-  double lacking = 0;     // The share of that which they do not get, in a fading mean.
   std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
-  Hysteresis full{0.1, 0.03};
+  Lack lack;
 };
 
 class Airtime {
  public:
   void on_heartbeat(Instant now, RobotLink& robot);
   static void on_frame(Instant now, RobotLink& robot);
+  void on_offer(const ServerLink& server);
+  void on_answer(const RobotLink& robot, const Job& job);
   // Corrects each cell's capacity, and divides it among its robots by weight.
   void sweep(Instant now, Fleet& fleet, const Shares& shares);
   // Relays divide a cell by what their robots want of it.
   void describe(Instant now, wire::Census& census) const;
   void share_with(Instant now, const std::map<std::string_view, const wire::Census*>& others);
-  [[nodiscard]] std::vector<RadioCellView> view() const;
+  static void describe(const RobotLink& robot, RobotView& view);
+
+  // What the line carries for this relay, while that holds robots back.
+  [[nodiscard]] std::optional<double> line_mbit_s() const;
 
   // Starts the count of turns anew.
   void reset();
-  // The air that the robot's turn takes at its sparest.
-  static double need(const RobotLink& robot);
+  // Of the robot's turn at its sparest, as in Resource.
+  static bool admits(const RobotLink& robot);
+  static bool keeps(const RobotLink& robot);
+  static void book(const RobotLink& robot);
   // Sets the densest stride that each of these turns has the air for. Once the pool has chosen
   // among those, book_strides() books them.
   static void allow_strides(std::span<RobotLink* const> robots);
@@ -61,6 +84,9 @@ class Airtime {
 
  private:
   std::map<std::string, std::shared_ptr<RadioCell>, std::less<>> cells_;
+  Resource line_;  // In Mbit/s.
+  Lack line_lack_;
+  double far_share_ = 0;  // Of the calls.
 };
 
 }  // namespace leash::relay

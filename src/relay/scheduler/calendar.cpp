@@ -8,7 +8,7 @@ namespace leash::relay {
 namespace {
 
 // What it costs to send a later frame, as a share of the same time in a queue.
-constexpr double kLaterCosts = 0.6;
+constexpr double kLaterCosts = 0.4;
 constexpr int kMostFramesPutOff = 16;
 
 }  // namespace

@@ -15,8 +15,10 @@ void plan_frames(Instant now, RobotLink& robot, const Pool& pool, double first_s
 // its frame is not on the way.
 void replan_frames(Instant now, RobotLink& robot, const Pool& pool);
 
+// Makes the held frame the one that was due, though a later one might add a little more.
+void take_as_ripe(RobotLink& robot);
 // Call it as each frame of a turn arrives.
-void count_if_late(Instant now, RobotLink& robot, const Pool& pool);
+void count_frame(Instant now, RobotLink& robot, const Pool& pool);
 // Between the calls that its turn has booked.
 double stride_s(const RobotLink& robot);
 // The first frame that it may send. After one late frame that is the next. After more, each waits
@@ -29,6 +31,7 @@ enum class Claim : std::uint8_t {
   kSpare,   // If nobody else wants it.
   kShared,  // Robots of a higher rank go first.
   kBooked,
+  kOverdue,  // Frame after frame of its turn has found no slot.
 };
 
 Claim claim_of(Instant now, const RobotLink& robot, const Tier& tier, const Pool& pool);

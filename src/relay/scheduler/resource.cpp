@@ -11,22 +11,33 @@ namespace {
 // A turn starts if this much of it fits, and ends only if the resource is this far overbooked.
 constexpr double kMustFit = 0.6;
 constexpr double kMostBooked = 1.25;
+// Retries and trials are not booked. No turn starts while the real load is this much of the room.
+constexpr double kMostUsed = 1.3;
+constexpr double kLatelyS = 0.7;
 constexpr double kLeastRoom = 0.25;  // Of the capacity, however much the standing load takes.
-// A span is judged once it is so long and has so many frames, or else after the longest.
+// The more frames a span has, the sooner it is judged.
 constexpr Duration kShortestSpan = 200ms;
-constexpr Duration kLongestSpan = 1s;
+constexpr Duration kUsualSpan = 800ms;
+constexpr Duration kLongestSpan = 3s;
 constexpr std::size_t kFramesInSpan = 12;
 constexpr std::size_t kFewestFrames = 3;
 // The most by which the capacity moves in a second, but for a jam.
 constexpr double kGainEachS = 0.12;
-constexpr double kQuickGainEachS = 0.5;
+// While frames hardly queue, it grows by this much too. A limit that was learnt may be of a dip.
+constexpr double kQuickGainEachS = 0.3;
+constexpr double kQuickGainOfLearntEachS = 1.5;
 // A jam is a queue of so many times the bearable. What crosses in one is all that can, and this
 // share of that is booked, so that the queue drains.
-constexpr double kJam = 2.5;
+constexpr double kJam = 2;
 constexpr double kBookedInJam = 0.75;
+constexpr double kJamLasts = 0.96;   // Times that, for each further span of it.
+constexpr double kDeepestCut = 0.8;  // In a span that is slow, and no jam.
+constexpr double kLeastCapacity = 1e-3;
 // If the load has fallen to this share, and the delay not to that, the delay is no queue.
 constexpr double kLoadFallen = 0.65;
 constexpr double kDelayFallen = 0.8;
+// Unless so many times more is booked than crosses.
+constexpr double kOverflowsAt = 1.6;
 // A limit that was learnt is forgotten once it is so many times the load.
 constexpr double kForgottenAt = 4;
 // Leisure grows while frames queue less than this, up to this share of a known capacity.
@@ -48,7 +59,7 @@ double Resource::room() const {
 }
 
 bool Resource::admits(double need) {
-  full_ |= booked_ > 0 && kMustFit * need > left();
+  full_ |= booked_ > 0 && (kMustFit * need > left() || lately_ > kMostUsed * room());
   lacked_ |= full_;
   return !full_;
 }
@@ -61,45 +72,61 @@ double Resource::at_leisure() const {
   return std::clamp(kLeisurelyLoad * room() - booked_, 0.0, leisure_ * std::max(booked_, 0.0));
 }
 
-void Resource::on_frame(double cost_s, double queued_s, double bearable_s) {
+void Resource::on_carried(double cost) {
+  carried_ += cost;
+  lately_ += cost / kLatelyS;
+}
+
+void Resource::on_delay(double queued_s, double bearable_s) {
   queues_s_.push_back(queued_s);
-  cost_s_ += cost_s;
   bearable_s_ += bearable_s;
 }
 
 void Resource::correct(Instant now) {
   since_ = std::min(since_, now);
+  lately_ *=
+      std::exp(-to_seconds(now - std::max(std::exchange(corrected_, now), now - 1min)) / kLatelyS);
   const std::size_t frames = queues_s_.size();
-  if (now - since_ < (frames < kFramesInSpan ? kLongestSpan : kShortestSpan)) return;
+  const Duration least = frames >= kFramesInSpan   ? kShortestSpan
+                         : frames >= kFewestFrames ? kUsualSpan
+                                                   : kLongestSpan;
+  if (now - since_ < least) return;
   const double span_s = to_seconds(now - std::exchange(since_, now));
-  const double used = (cost_s_ / span_s + standing_) / share_;
-  const double step_s = std::min(span_s, to_seconds(kLongestSpan));
-  if (frames >= kFewestFrames) {
+  const double used = (carried_ / span_s + standing_) / share_;
+  const double step_s = std::min(span_s, to_seconds(kUsualSpan));
+  if (frames > 0) {
     // The median, so that a few robots with bad links of their own hold nobody back.
-    const auto middle = queues_s_.begin() + std::ssize(queues_s_) / 2;
+    const auto middle = queues_s_.begin() + (std::ssize(queues_s_) - 1) / 2;
     std::ranges::nth_element(queues_s_, middle);
     floor_s_ = std::clamp(*middle, 0.0, floor_s_);
-    queued_s_ = std::max(0.0, *middle - floor_s_);
-    judge(used, bearable_s_ / static_cast<double>(frames), step_s);
+    judge(used, std::max(0.0, *middle - floor_s_), bearable_s_ / static_cast<double>(frames),
+          step_s);
   } else {
-    queued_s_ = 0;
-    judge(used, 1, step_s);
+    slow_ = jams_ = 0;
   }
   queues_s_.clear();
-  cost_s_ = bearable_s_ = 0;
+  carried_ = bearable_s_ = 0;
   lacked_ = false;
 }
 
-void Resource::judge(double used, double bearable_s, double span_s) {
+void Resource::judge(double used, double queued_s, double bearable_s, double span_s) {
+  const double before_s = std::exchange(queued_s_, queued_s);
   const double strain = queued_s_ / bearable_s;
-  leisure_ = queued_s_ < kLeisurelyS ? std::min(kMostLeisure, leisure_ + kLeisureEachS * span_s)
-                                     : leisure_ / 2;
+  leisure_ = queued_s_ + floor_s_ < kLeisurelyS
+                 ? std::min(kMostLeisure, leisure_ + kLeisureEachS * span_s)
+                 : leisure_ / 2;
+  const bool overflows = (booked_ + standing_) / share_ > kOverflowsAt * used;
+  if (overflows) floor_s_ /= 2;
   jams_ = strain > kJam ? jams_ + 1 : 0;
   slow_ = strain > 1 ? slow_ + 1 : 0;
   if (slow_ == 0) {
+    jam_used_ = 0;
     const double ease = 1 - strain;
     if (lacked_) {
-      capacity_ *= 1 + span_s * (kGainEachS * ease + kQuickGainEachS * std::pow(ease, 8));
+      const double quick = forecast_ < INFINITY && capacity_ < 2 * forecast_
+                               ? kQuickGainEachS
+                               : kQuickGainOfLearntEachS;
+      capacity_ *= 1 + span_s * (kGainEachS * ease + quick * std::pow(ease, 8));
     } else if (capacity_ < forecast_) {
       capacity_ = std::min(forecast_, capacity_ * (1 + span_s * kGainEachS * ease));
       if (capacity_ > kForgottenAt * used) capacity_ = forecast_;
@@ -110,7 +137,7 @@ void Resource::judge(double used, double bearable_s, double span_s) {
   // One slow span may be a stall of this relay.
   if (slow_ == 1) slow_capacity_ = capacity_;
   if (slow_ == 1 && !limits()) return;
-  if (slow_ <= 2) {
+  if (slow_ <= 2 || overflows) {
     slow_used_ = used;
     slow_queued_s_ = queued_s_;
   }
@@ -120,12 +147,17 @@ void Resource::judge(double used, double bearable_s, double span_s) {
     capacity_ = slow_capacity_;
     slow_ = jams_ = 0;
   } else if (jams_ > 1) {
-    capacity_ = std::min(capacity_, kBookedInJam * used);
-  } else {
-    capacity_ = std::min(capacity_, std::max(used, (booked_ + standing_) / share_) *
-                                        (slow_ > 1 ? 1 : INFINITY)) *
-                (1 - span_s * kGainEachS * std::min(strain - 1, kJam));
+    jam_used_ = jams_ == 2 ? used : (jam_used_ + used) / 2;
+    capacity_ = std::min(slow_capacity_, kBookedInJam * jam_used_) *
+                std::pow(kJamLasts, std::min(jams_ - 2, 20));
+  } else if (jam_used_ == 0 || queued_s_ > kDelayFallen * before_s) {
+    // After a jam, a queue that is draining is left to.
+    const double load = std::max(used, (booked_ + standing_) / share_);
+    if (slow_ > 1) capacity_ = std::clamp(load, limits() ? kDeepestCut * capacity_ : 0, capacity_);
+    capacity_ *= 1 - span_s * kGainEachS * std::min(strain - 1, kJam);
   }
+  // It could never grow again from nothing.
+  capacity_ = std::max(capacity_, kLeastCapacity);
 }
 
 }  // namespace leash::relay

@@ -1,8 +1,8 @@
 // Something that frames must cross one at a time: a radio cell, or a place's line.
 //
 // Turns book it as they book slots. Its capacity starts as a forecast, or as no limit at all, and
-// follows the time for which frames really queue. A frame's cost is in seconds at the rate that the
-// caller takes the resource to have, so loads and capacities are seconds each second.
+// follows the time for which frames really queue. A frame's cost is in the caller's own unit, such
+// as seconds of air or Mbit. Loads and capacities are in that unit each second.
 #pragma once
 
 #include <cmath>
@@ -24,10 +24,14 @@ class Resource {
   [[nodiscard]] bool admits(double need);
   // Whether a turn that is under way may go on.
   [[nodiscard]] bool keeps(double need) const;
-  void book(double need) { booked_ += need; }
+  void book(double need) {
+    booked_ += need;
+    lacked_ |= left() < 0;
+  }
 
-  // A frame has crossed. Its robot can bear to queue for `bearable_s`.
-  void on_frame(double cost_s, double queued_s, double bearable_s);
+  void on_carried(double cost);
+  // Something has crossed that could bear to queue for `bearable_s`.
+  void on_delay(double queued_s, double bearable_s);
   void correct(Instant now);
 
   [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
@@ -39,10 +43,9 @@ class Resource {
   [[nodiscard]] double at_leisure() const;
   [[nodiscard]] bool full() const { return full_; }
   [[nodiscard]] bool jammed() const { return jams_ > 0; }
-  [[nodiscard]] double queued_s() const { return queued_s_; }
 
  private:
-  void judge(double used, double bearable_s, double span_s);
+  void judge(double used, double queued_s, double bearable_s, double span_s);
 
   double forecast_;
   double capacity_;
@@ -50,11 +53,13 @@ class Resource {
   double standing_ = 0;
   double booked_ = 0;
   bool full_ = false;
+  double lately_ = 0;  // The real load, in a fading mean.
+  Instant corrected_ = Instant::min();
 
   // Since `since_`.
   Instant since_ = kNever;
   std::vector<double> queues_s_;
-  double cost_s_ = 0;
+  double carried_ = 0;
   double bearable_s_ = 0;
   bool lacked_ = false;
 
@@ -66,6 +71,7 @@ class Resource {
   double slow_used_ = 0;  // Near the start of those.
   double slow_queued_s_ = 0;
   double slow_capacity_ = 0;
+  double jam_used_ = 0;
 };
 
 }  // namespace leash::relay

@@ -28,6 +28,19 @@ class Capacity : public testing::Test {
   Folder folder;
 };
 
+TEST_F(Capacity, SizesARadioThatIsTooSmall) {
+  const json got = answer(file("fleet.toml", R"(
+    warmup_s = 4
+    duration_s = 3
+    relays.count = 1
+    robots = {count = 6, frame_kb = 60}
+    servers = {count = 1, slots = 24, median_ms = 150}
+    radios = {cells = 1, mbit_s = [26]})") +
+                          " --fresh-share 0.8");
+  EXPECT_FALSE(got["expiries"][0]["reachable"]);
+  EXPECT_GT(got["expiries"][0]["radio"]["cells_needed"], 1) << got;
+}
+
 TEST_F(Capacity, AgreesWithTheWholeFleetOnEachPoolThatItNames) {
   const std::string fleet = file("fleet.toml", R"(
     duration_s = 20

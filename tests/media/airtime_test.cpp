@@ -1,0 +1,79 @@
+// Fleets that want more of a radio or a line than it has.
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+std::string with_cameras(std::string_view more) {
+  return fmt::format(R"(duration_s = 20
+    limits.expire_after_ms = 1500
+    robots = {{count = 40, views = 2, frame_kb = 33}}
+    servers = {{count = 20}}
+    {})",
+                     more);
+}
+
+TEST(Airtime, FullCellsDriveHalfAsFarAsTwiceAsMany) {
+  const Simulated full(with_cameras("radios = {cells = 2}"));
+  EXPECT_GT(full.report.metres,
+            0.5 * Simulated(with_cameras("radios = {cells = 4}")).report.metres);
+}
+
+TEST(Airtime, ACellThatIsAskedForThriceItsAirDoesNotJam) {
+  const Simulated run(with_cameras("relays.count = 1\nradios = {cells = 1, mbit_s = [26]}"));
+  EXPECT_GT(run.report.fresh_share, 0.12);
+  EXPECT_LT(run.report.unused_frame_share, 0.4);
+}
+
+TEST(Airtime, AFullCellLeavesItsSlotsToTheOthers) {
+  const Simulated run(R"(duration_s = 20
+    limits.expire_after_ms = 1500
+    relays.count = 1
+    radios = [{name = "dock", cells = 1, mbit_s = [26]}, {name = "hall", cells = 8}]
+    robots = [{name = "docked", count = 60, views = 2, frame_kb = 33, radios = ["dock"]}, {count = 80, radios = ["hall"]}]
+    servers = {count = 24})");
+  EXPECT_GT(run.report.pool_busy, 0.75);
+  EXPECT_GT(run.report.groups.at("docked").metres, 40);
+  EXPECT_GT(run.report.metres, 800);
+}
+
+TEST(Airtime, ASiteDrivesWhatItsThinLineCarries) {
+  const Simulated run(R"(warmup_s = 18
+    duration_s = 10
+    places = [{name = "zone", relays = 0}, {name = "site", line_mbit_s = 300, shares_servers = false}]
+    paths = [{between = ["site", "zone"], round_trip_ms = 12, jitter_ms = 2}]
+    robots = [{place = "site", count = 60, trip_m = [200], views = 2, frame_kb = 16}]
+    servers = [{place = "zone", count = 16, median_ms = 42, sigma = 0.06, tail_share = 0}]
+    faults = [{kind = "line_rate", target = "site", at_s = 14, to = 40}])");
+  // The line carries 94 frames a second, and each drives for 0.4 s at most.
+  EXPECT_GT(run.report.metres, 0.3 * 94 * 0.4 * 10);
+}
+
+TEST(Freshness, IdleSlotsBuyMoreCallsButFillNoRadio) {
+  const auto calls_each_s = [](std::string_view radios) {
+    const Simulated run(fmt::format(R"(warmup_s = 15
+      duration_s = 10
+      limits.expire_after_ms = 1500
+      robots = {{count = 12, trip_m = [200]}}
+      servers = {{count = 60}}
+      {})",
+                                    radios));
+    EXPECT_GT(run.report.fresh_share, 0.9);
+    return run.report.pool_busy * 60 / 0.35 / 12;
+  };
+  EXPECT_GT(calls_each_s(""), 4);
+  EXPECT_LT(calls_each_s("radios = {cells = 1, mbit_s = [26]}"), 2.5);
+}
+
+TEST(Airtime, ALongerPathIsNotTakenForAQueueForLong) {
+  const Simulated run(R"(warmup_s = 20
+    duration_s = 10
+    limits.expire_after_ms = 1500
+    robots = {count = 40, trip_m = [200], frame_kb = 2}
+    servers = {count = 24, median_ms = 200}
+    faults = [{kind = "link", target = "pickers", at_s = 12, delay_ms = 70}])");
+  EXPECT_GT(run.report.fresh_share, 0.93);
+}
+
+}  // namespace
+}  // namespace leash::sim
