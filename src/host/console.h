@@ -34,7 +34,8 @@ class Notices {
   Voice voice();
   // Later sentences go to the console. It waits for the listener to take those before, and returns
   // false if one call lasts longer than `patience`. The destructor would still wait for that.
-  bool close(Duration patience = Duration::max());
+  bool close(Duration patience);
+  void abandon() { outlet_.abandon(); }
 
  private:
   const Listener listener_;

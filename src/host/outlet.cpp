@@ -49,9 +49,14 @@ bool Outlet::drain_while_moving(Duration patience) {
   return true;
 }
 
+void Outlet::abandon() {
+  const std::lock_guard lock(mutex_);
+  abandoned_ = true;
+}
+
 void Outlet::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
+  while (changed_.wait(lock, stop, [this] { return !waiting_.empty() && !abandoned_; })) {
     const Entry entry = std::move(waiting_.front());
     waiting_.pop_front();
     calling_ = true;

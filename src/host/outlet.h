@@ -31,7 +31,9 @@ class Outlet {
   void drain(Duration limit);
   // True once no call is left. False if none has ended for `patience`, or if one of the calls
   // is asking, as by an exit there.
-  bool drain_while_moving(Duration patience = Duration::max());
+  bool drain_while_moving(Duration patience);
+  // No further call begins.
+  void abandon();
 
  private:
   struct Entry {
@@ -46,6 +48,7 @@ class Outlet {
   std::condition_variable_any changed_;
   std::deque<Entry> waiting_;
   bool calling_ = false;
+  bool abandoned_ = false;
   std::uint64_t calls_ended_ = 0;
   std::jthread thread_;
 };

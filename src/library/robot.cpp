@@ -30,6 +30,8 @@ namespace {
 // as one from the base's own calls does.
 constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
+// Longer, since the program goes on, and frees what such a call may still use.
+constexpr Duration kCallbackAtEndWithin = 7s;
 
 host::Task inner(Task task) {
   return {{},
@@ -69,8 +71,8 @@ class Robot::Impl : public host::Unforked {
     return impl;
   }
 
-  // False if it must not be freed: in a forked child, which has none of its threads, or under one
-  // of its own callbacks.
+  // False if it must not be freed: in a forked child, which has none of its threads, or while one
+  // of its callbacks runs.
   bool end() {
     if (!is_running()) return false;
     stop();
@@ -78,7 +80,13 @@ class Robot::Impl : public host::Unforked {
       const std::lock_guard lock(running().mutex);
       running().robots.erase(this);
     }
-    return await_callbacks(Duration::max());
+    if (await_callbacks(kCallbackAtEndWithin)) return true;
+    robot.abandon_listeners();
+    if (notices) notices->abandon();
+    host::warn(
+        "the robot has stopped, but a listener or the Notice has not returned; no other call will "
+        "follow it, and the log's folder stays taken until the program ends");
+    return false;
   }
 
   void begin_stop() {

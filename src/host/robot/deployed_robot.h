@@ -62,6 +62,7 @@ class DeployedRobot {
   void on_task_end(std::function<void(const TaskStatus&)> listener);
   // True once both have heard all that there is. As Outlet::drain_while_moving().
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
+  void abandon_listeners() { outlet_.abandon(); }
 
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
