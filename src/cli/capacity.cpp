@@ -100,6 +100,11 @@ void add_capacity(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(cost);
+  command
+      .add_option("--base", flags->question.base,
+                  "Every robot's kind of base, in place of the scenario's")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(lab::BaseSpec::kNames.begin(), lab::BaseSpec::kNames.end())));
   command.add_option("--save", flags->save,
                      "A folder for a scenario of each pool, to check by leash run");
   command.add_flag("--json", flags->json, "Print JSON");

@@ -189,11 +189,13 @@ std::vector<std::string> remarks_on(const Answer& answer) {
       })) {
     remarks.emplace_back("No server batches, so --batch-cost had no effect; give --batch too.");
   }
-  if (std::ranges::all_of(question.fleet.robots,
-                          [](auto& group) { return group.limits.base.timeout == 0ms; })) {
+  if (question.base.empty() && std::ranges::any_of(question.fleet.robots, [](auto& group) {
+        return group.base.kind == lab::BaseSpec::Kind::kDeadlines;
+      })) {
     remarks.emplace_back(
-        "This is for bases that obey each command's deadline. An ordinary base, as on ROS, drives "
-        "less far: give its base_timeout_ms under [limits].");
+        "This is for bases that obey each command's deadline. A keeper drives further, and an "
+        "ordinary base, as on ROS, less far: give --base keeper, stamped or timeout, and for the "
+        "last two base_timeout_ms under [limits].");
   }
   if (answer.broken_promises > 0) {
     remarks.push_back(fmt::format("The simulations broke a promise {} times; see leash sim.",
@@ -231,6 +233,11 @@ Result<Answer> answer(Question question, int jobs) {
   const auto sizes = std::ssize(question.batching.curve_ms);
   if (sizes > 0 && question.batching.batch > sizes) {
     return fail("the curve ends at {} frames; lower --batch, or time a larger batch", sizes);
+  }
+  if (!question.base.empty()) {
+    const Result<lab::Scenario> fleet = with_base(question.fleet, question.base);
+    if (!fleet) return fail("with --base {}: {}", question.base, fleet.error().message);
+    question.fleet = *fleet;
   }
   question.fleet = TRY(with_batching(question.fleet, question.batching));
   if (!question.latencies_ms.empty()) {

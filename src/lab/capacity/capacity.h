@@ -21,6 +21,7 @@ struct Question {
   double fresh_share = 0.9;          // The wanted one.
   Batching batching;
   std::vector<std::string> remarks;  // On how its input was read.
+  std::string base;                  // If not empty, it replaces every robot's own.
 };
 
 struct AtExpiry {

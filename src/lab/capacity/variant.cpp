@@ -138,6 +138,23 @@ Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& 
   return read_back(root);
 }
 
+Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kind) {
+  constexpr Duration kUsualTimeout = 50ms;
+  const bool times_out = kind == "timeout" || kind == "stamped";
+  toml::table root = toml::parse(fleet.text);
+  auto group = fleet.robots.begin();
+  for (toml::table* keys : tables_in(root, "robots")) {
+    keys->insert_or_assign("base", kind);
+    if (kind != "keeper") keys->erase("base_link_ms");
+    const Duration stated = std::max(group->base.timeout, group->limits.base.timeout);
+    const Duration timeout = stated > 0ms ? stated : kUsualTimeout;
+    table_in(*keys, "limits")
+        .insert_or_assign("base_timeout_ms", times_out ? audit::to_ms(timeout) : 0);
+    ++group;
+  }
+  return read_back(root);
+}
+
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms) {
   toml::table root = toml::parse(fleet.text);
   for (toml::table* group : tables_in(root, "servers")) {

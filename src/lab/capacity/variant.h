@@ -47,6 +47,9 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
 // Every server batches so. A curve also sets its median, and its other times move in proportion.
 Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& batching);
 
+// Every robot has that kind of base. One that needs a timeout keeps the scenario's, or gets 50 ms.
+Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kind);
+
 // Every server draws from these in place of its own.
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms);
 

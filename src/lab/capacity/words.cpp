@@ -1,7 +1,10 @@
 // An answer for a person, and for a program.
+#include <fmt/format.h>
+
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
 
 #include "base/time.h"
 #include "lab/audit/report.h"
@@ -23,6 +26,12 @@ std::int64_t slots_in(const lab::Scenario& fleet, const Outcome& outcome) {
 
 double metres_per_server_s(const lab::Scenario& fleet, const Outcome& outcome) {
   return outcome.metres_per_s / static_cast<double>(slots_in(fleet, outcome));
+}
+
+std::set<std::string_view> bases_in(const lab::Scenario& fleet) {
+  std::set<std::string_view> kinds;
+  for (const lab::RobotGroup& group : fleet.robots) kinds.insert(group.base.name());
+  return kinds;
 }
 
 // Rounded down, so that a share that falls short never reads as the wanted one.
@@ -68,10 +77,11 @@ Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
 }  // namespace
 
 std::string to_text(const Answer& answer) {
-  const auto& [fleet, latencies, pools, wanted, batching, on_input] = answer.question;
+  const auto& [fleet, latencies, pools, wanted, batching, on_input, base] = answer.question;
   std::string text =
       fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
                   fleet.robot_count());
+  text += fmt::format("Bases: {}.\n", fmt::join(bases_in(fleet), ", "));
   if (!latencies.empty()) {
     text += fmt::format(
         "Measured latencies: {}. Half are within {:g} ms, and 99% within {:g} ms.\n",
@@ -126,6 +136,7 @@ std::string to_json(const Answer& answer) {
     }
   }
   const Json json{{"robots", fleet.robot_count()},
+                  {"bases", bases_in(fleet)},
                   {"duration_s", to_seconds(fleet.duration)},
                   {"measured_latencies", question.latencies_ms.size()},
                   {"curve_ms", question.batching.curve_ms},

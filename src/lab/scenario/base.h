@@ -1,7 +1,9 @@
 // The kind of motor base that a group of robots has.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "guard/units.h"
 
@@ -14,6 +16,9 @@ struct BaseSpec {
     kStamped,  // It counts that from the command's stamp, and looks only every kLooksEvery.
     kKeeper,
   };
+  // As a scenario spells them, in that order.
+  static constexpr std::array<std::string_view, 4> kNames{"deadlines", "timeout", "stamped",
+                                                          "keeper"};
   static constexpr Duration kLooksEvery = 10ms;
 
   Kind kind = Kind::kDeadlines;
@@ -21,6 +26,7 @@ struct BaseSpec {
   Duration link{};             // Each way, to a keeper.
   std::int32_t drift_ppm = 0;  // The most that a keeper's clock, and its board's, may drift.
 
+  [[nodiscard]] std::string_view name() const { return kNames.at(static_cast<std::size_t>(kind)); }
   [[nodiscard]] bool takes_commands_later() const {
     return kind == Kind::kStamped || kind == Kind::kKeeper;
   }
