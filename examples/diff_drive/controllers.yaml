@@ -15,11 +15,16 @@ diff_drive_controller:
     wheel_separation: 0.5
     wheel_radius: 0.1
 
-    # Its default of 0.5 s is far too long, and 0 turns it off.
+    # Its default of 0.5 s is far too long, and 0 turns it off. robot.toml must state the same.
     cmd_vel_timeout: 0.04
     # Odometry must come from the wheels, and within [odometry] lag_ms: this window delays it 50 ms.
     open_loop: false
     velocity_rolling_window_size: 10
 
-    # Set no limits under linear.x or angular.z. Leash's commands are already within [limits], and
-    # a limiter would lengthen every stop, even one by timeout.
+    # Leash's `brake` and `turn_brake`, in both directions. With no limit, a command that is a moment
+    # late makes the controller ask for zero at once. With a lower one, every stop takes too long.
+    # Set no other limit. Only Humble needs has_acceleration_limits.
+    linear.x.has_acceleration_limits: true
+    linear.x.max_acceleration: 4.0
+    angular.z.has_acceleration_limits: true
+    angular.z.max_acceleration: 6.0

@@ -165,7 +165,7 @@ class Robot {
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
   // Drops the tasks, brakes to rest, ends the log cleanly, signs off with the relay, and waits for
-  // the listeners and the Notice. It gives up on a call that lasts 7 s more, which must then not
+  // the listeners and the Notice. It gives up on a call that lasts 5 s more, which must then not
   // use the robot again. exit() does the same, and gives up after 3 s. A forked child has no robot,
   // and may only destroy its copy, which does nothing.
   ~Robot();

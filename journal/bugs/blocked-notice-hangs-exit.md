@@ -15,7 +15,7 @@ never freed, so its log's folder stays taken.
 
 **C++** at first kept waiting, since a destructor cannot tell a slow call from a stuck one, and a call that is left running may use
 the Robot and its own captures after they are freed. But a program that never ends is never restarted either. So the destructor now gives up
-after 7 s of one call, says so, begins no other call, and leaves the robot's insides unfreed. The wheels rest and the log has ended by then.
+after 5 s of one call, says so, begins no other call, and leaves the robot's insides unfreed. The wheels rest and the log has ended by then.
 `exit()` gives up after 3 s. Replacing callbacks with a call that waits for the next event would end the whole kind of bug, but break every program of 0.4.0.
 
 **Test.** `Python.ABlockedNoticeDoesNotHoldUpTheExit`, `ABlockedListenerDoesNotHoldUpTheExit`,

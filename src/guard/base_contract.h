@@ -26,7 +26,7 @@ struct BaseContract {
 
   // The latest that it begins to brake, after a command that had reached it by `arrived`.
   [[nodiscard]] constexpr Instant lapses_by(Instant arrived, Instant valid_until) const {
-    return timeout > 0ms ? arrived + timeout : valid_until;
+    return timeout > 0ms ? arrived + timeout : valid_until + lag;
   }
 };
 

@@ -5,17 +5,30 @@
 #include "guard/limiter.h"
 
 namespace leash::guard {
+namespace {
 
-Limits without_deadlines(Limits limits) {
-  if (limits.base.timeout == 0ms) return limits;
-  limits.base = timing_out(limits.base.timeout);
+Velocity top_that_stops_in(const Limits& limits, Duration time) {
   // A stop of one step has no braking command that could be late.
-  const Duration ramp = std::max(kStopWithin - kTickPeriod - limits.base.timeout, kTickPeriod);
+  const Duration ramp = std::max(time, kTickPeriod);
   const auto top_of = [&](const AxisLimits& axis) {
     const std::int64_t top = axis.brake_per_s2 / kTicksPerSecond * ramp / kTickPeriod;
     return top < axis.max_per_s ? static_cast<std::int32_t>(top) : kNoSpeedLimit;
   };
-  limits.top = {top_of(limits.linear), top_of(limits.angular)};
+  return {top_of(limits.linear), top_of(limits.angular)};
+}
+
+}  // namespace
+
+Limits with_stamped_deadlines(Limits limits, Duration lag) {
+  limits.base = {.kind = BaseContract::Kind::kStamped, .lag = lag};
+  limits.top = top_that_stops_in(limits, kMaxRamp - lag);
+  return limits;
+}
+
+Limits without_deadlines(Limits limits) {
+  if (limits.base.timeout == 0ms) return limits;
+  limits.base = timing_out(limits.base.timeout);
+  limits.top = top_that_stops_in(limits, kStopWithin - kTickPeriod - limits.base.timeout);
   for (AxisLimits* axis : {&limits.linear, &limits.angular}) {
     axis->accel_per_s2 = std::min(axis->accel_per_s2, axis->brake_per_s2);
   }

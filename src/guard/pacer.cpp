@@ -273,7 +273,7 @@ Command Pacer::renewal(FrameNumber frame) const {
 void Pacer::renewed(bool surely) {
   const Instant until = renewal({}).valid_until;
   if (surely) holds_until_ = until;
-  rests_by_ = std::max(rests_by_, until + time_to_stop(limits_, last_.velocity));
+  rests_by_ = std::max(rests_by_, until + limits_.base.lag + time_to_stop(limits_, last_.velocity));
   renewed_ = true;
 }
 

@@ -31,7 +31,7 @@ namespace {
 constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
 // Longer, since the program goes on, and frees what such a call may still use.
-constexpr Duration kCallbackAtEndWithin = 7s;
+constexpr Duration kCallbackAtEndWithin = 5s;
 
 host::Task inner(Task task) {
   return {{},

@@ -44,6 +44,8 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
   out.set_expire_after_us(limits.expire_after.count());
   out.set_base_timeout_us(limits.base.timeout.count());
   out.set_base_only_times_out(limits.base.only_times_out());
+  out.set_base_lag_us(limits.base.lag.count());
+  out.set_base_is_keeper(limits.base.is_keeper());
   out.set_resumes_brakes(true);
   out.set_stop_within_um(limits.stop_within_um);
   fill_axis(*out.mutable_linear(), limits.linear, limits.top.linear_um_s);

@@ -7,6 +7,15 @@
 #include "ros/track.h"
 
 namespace leash::ros {
+namespace {
+
+// The config's base_timeout_ms.
+Duration longest_hold(const BridgeConfig& config) {
+  const guard::BaseContract& base = config.robot.options.limits.base;
+  return base.timeout + config.ros.stamp_timeout + base.lag;
+}
+
+}  // namespace
 
 // The driver may have died just after the reading, and left the wheels to time out and brake.
 bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfig& config) {
@@ -25,7 +34,7 @@ Base::Base(const io::Clock& clock, const BridgeConfig& config, host::MotorBase* 
       config_(config),
       keeper_(keeper),
       told_(config.robot.odometry.lag / kTickPeriod + 1, Velocity{}),
-      driven_until_(clock.now() + config.robot.options.limits.base.timeout),
+      driven_until_(clock.now() + longest_hold(config)),
       publisher_(clock, [this](const guard::Command& command) { return write(command); }) {
   stop_.set(true);
 }
@@ -85,15 +94,17 @@ guard::Senses Base::sense() {
   const Instant seen = seen_at_rest_;
   return {.base_at_rest =
               seen > driven_until_ && seen > now - kOdometryReach && now >= matched_by_.load(),
-          .local_stop = stopped || lapsed || silent};
+          .local_stop = stopped || lapsed || silent,
+          .takes_renewals = config_.ros.stamp_timeout > 0ms};
 }
 
 void Base::send(const guard::Command& command) {
   if (keeper_) return keeper_->send(command);
   if (command.velocity != Velocity{}) {
-    driven_until_ = command.valid_until + config_.robot.options.limits.base.timeout;
+    driven_until_ = command.valid_until + longest_hold(config_);
   }
   publisher_.send(command);
+  if (command.between_ticks) return;
   told_.push_back(command.velocity);
   Velocity slowest{INT32_MAX, INT32_MAX};
   for (const auto [linear, angular] : told_) {
@@ -119,9 +130,12 @@ bool Base::write(const guard::Command& command) {
     matched_by_ = clock_.now() + kTimeToMatch;
 
   // The wall clock is read before the deadline is checked, so a command that is held up after the
-  // check shows its age in its stamp.
-  const WallTime wall = clock_.wall();
-  if (clock_.now() > command.accept_by) return false;
+  // check shows its age in its stamp, and a stall between the two only makes the stamp older.
+  WallTime wall = clock_.wall();
+  const Instant now = clock_.now();
+  if (now > command.accept_by) return false;
+  const Duration timeout = config_.ros.stamp_timeout;
+  if (timeout > 0ms) wall += command.valid_until - now - timeout;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall);
   TwistStamped message{};
   message.header.stamp = {static_cast<std::int32_t>(seconds.time_since_epoch().count()),

@@ -5,6 +5,13 @@
 #include "host/robot/real_time.h"
 
 namespace leash::ros {
+namespace {
+
+std::int64_t place_of(const guard::Command& command) {
+  return 2 * command.tick + (command.between_ticks ? 0 : 1);
+}
+
+}  // namespace
 
 CommandPublisher::CommandPublisher(const io::Clock& clock, Write write)
     : clock_(clock), write_(std::move(write)) {
@@ -30,7 +37,7 @@ void CommandPublisher::send(const guard::Command& command) {
 }
 
 Instant CommandPublisher::left_at() const {
-  return written_tick_ == last_.tick ? written_at_.load() : last_.valid_until + 1us;
+  return written_ == place_of(last_) ? written_at_.load() : last_.valid_until + 1us;
 }
 
 void CommandPublisher::run(const std::stop_token& stop) {
@@ -41,7 +48,7 @@ void CommandPublisher::run(const std::stop_token& stop) {
     waiting_.consume_all([this](const guard::Command& command) {
       if (clock_.now() > command.accept_by || !write_(command)) return;
       written_at_ = clock_.now();
-      written_tick_ = command.tick;
+      written_ = place_of(command);
     });
   }
 }

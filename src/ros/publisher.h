@@ -36,7 +36,7 @@ class CommandPublisher {
   guard::Command last_;
   boost::lockfree::spsc_queue<guard::Command, boost::lockfree::capacity<4>> waiting_;
   sem_t wake_{};
-  std::atomic<Tick> written_tick_ = -1;
+  std::atomic<std::int64_t> written_ = -1;  // The last command's place among all.
   std::atomic<Instant> written_at_;
   std::jthread thread_;
 };

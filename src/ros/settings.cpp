@@ -113,6 +113,26 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   return settings;
 }
 
+// What the bench test measures beyond the controller's own timeout is how late the base acts.
+void read_stamp_timeout(config::Table table, BridgeConfig& config) {
+  constexpr std::string_view kKey = "cmd_vel_timeout_ms";
+  if (!table.has(kKey)) return;
+  const Duration timeout = table.duration(kKey, guard::kCommandLife, {40, 280});
+  guard::Limits& limits = config.robot.options.limits;
+  if (config.keeper) return table.refuse(kKey, "does not apply to a keeper; remove it");
+  if (!config.ros.stamped) {
+    return table.refuse(kKey, R"(needs command_type = "TwistStamped"; set that, or remove it)");
+  }
+  if (limits.base.timeout == 0ms) return;  // That has been refused.
+  if (limits.base.timeout <= timeout) {
+    return table.refuse(kKey,
+                        "must be below base_timeout_ms, which also counts the controller's period "
+                        "and the motor driver; measure that with the bench test");
+  }
+  config.ros.stamp_timeout = timeout;
+  limits = guard::with_stamped_deadlines(limits, limits.base.timeout - timeout);
+}
+
 std::string publish_once(const std::string& topic, std::string_view type, std::string_view yaml) {
   return fmt::format("ros2 topic pub --once --keep-alive 4 {} {} '{{{}}}'", topic, type, yaml);
 }
@@ -136,6 +156,7 @@ BridgeConfig read_config(config::Table root) {
     config.robot = host::read_timeout_robot_config(root);
   }
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
+  read_stamp_timeout(root.table("ros"), config);
   if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
   config.robot.how_to = {
       .lift_limit =

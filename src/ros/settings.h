@@ -44,6 +44,11 @@ struct Settings {
   // could be measured. It is off by default because it hides a command's age from the base. Turn it
   // on only for such a base (journal/ros-bridge.md).
   bool stamped = true;
+  // Above zero: the base stops this long after a command's stamp, so stamps are set back to carry
+  // deadlines. That drives many times as far on a slow board. It is off by default because a base
+  // that ignores the stamp would then break P1 when the board freezes. Turn it on for
+  // ros2_control (journal/deadline-in-the-stamp.md).
+  Duration stamp_timeout{};
   std::string frame_id = "base_link";
   // Odometry up to these speeds counts as rest.
   double rest_m_s = 0.01;

@@ -913,14 +913,14 @@ TEST_F(TimeoutBaseTest, NoCommandIsSentFromWhichItCouldNotRestInTime) {
 
 TEST_F(TimeoutBaseTest, The300MsCountFromTheExpiryOnlyAfterABlend) {
   get_going();
-  const Schedule running = schedule(11, 0, 395ms);
+  const Schedule running = schedule(11, 0, 397ms);
   give(running);
   run_until(running.brake_tick - 1);
   for (int ticks = 0; ticks < 4; ++ticks, tick()) {
     EXPECT_EQ(peek().send_by, guard_.next_tick_at() + 8ms);
     EXPECT_EQ(peek(kStopPressed).send_by, guard_.next_tick_at() + 8ms);
   }
-  EXPECT_EQ(speed_.linear_um_s, 820'000);
+  EXPECT_EQ(speed_.linear_um_s, 812'000);
 }
 
 TEST_F(TimeoutBaseTest, TheBrakeGoesOnOnceAFrozenWriteHasPutItsTimeoutPast300Ms) {

@@ -73,7 +73,9 @@ TEST_F(SettingsTest, TheDiffDriveExampleAllowsItsControllersTimeoutAtTheDefaultS
   shipped << std::ifstream(LEASH_SOURCE_DIR "/examples/diff_drive/robot.toml").rdbuf();
   const BridgeConfig config =
       load(std::regex_replace(shipped.str(), std::regex("#base"), "base")).value();
-  EXPECT_EQ(config.robot.options.limits.base.timeout, 50ms);
+  EXPECT_EQ(config.ros.stamp_timeout, 40ms);
+  EXPECT_EQ(config.robot.options.limits.base.lag, 10ms);
+  EXPECT_EQ(config.robot.options.limits.top, guard::Limits().top);
   EXPECT_EQ(config.ros.command, "/diff_drive_controller/cmd_vel");
   EXPECT_EQ(config.ros.odometry, "/diff_drive_controller/odom");
 }
@@ -84,6 +86,15 @@ TEST_F(SettingsTest, RefusesABaseTimeoutThatWouldBreakAPromise) {
   EXPECT_THAT(refusal(read("", "base_timeout_ms = 20")), HasSubstr("at least 40"));
   EXPECT_THAT(refusal(read("", "base_timeout_ms = 0")), HasSubstr("carries no deadline"));
   EXPECT_TRUE(read("", "base_timeout_ms = 100\nmax_speed = 0.8\nmax_turn_rate = 1.2"));
+}
+
+TEST_F(SettingsTest, StampsCarryDeadlinesOnlyWhereTheyCan) {
+  const std::string stamps = "cmd_vel_timeout_ms = 40\n";
+  EXPECT_THAT(refusal(read(stamps)), HasSubstr("must be below base_timeout_ms"));
+  EXPECT_THAT(refusal(read(stamps + "command_type = 'Twist'", "base_timeout_ms = 50")),
+              HasSubstr("needs command_type"));
+  EXPECT_THAT(refusal(read("cmd_vel_timeout_ms = 0.04", "base_timeout_ms = 50")), HasSubstr("40"));
+  EXPECT_THAT(refusal(read(stamps + "[keeper]\nserial = 'tty'", "")), HasSubstr("to a keeper"));
 }
 
 TEST_F(SettingsTest, ResolvesNamesAsRosDoes) {

@@ -38,13 +38,9 @@ TEST(Scenario, OnlyABaseThatReadsNoDeadlineIsDrivenAsOneThatTimesOut) {
   EXPECT_EQ(limits_on("").top, guard::Limits().top);
   EXPECT_FALSE(limits_on("base = 'keeper'").base.only_times_out());
   EXPECT_EQ(limits_on("base = 'timeout'").top.linear_um_s, 920'000);
-  EXPECT_EQ(limits_on("base = 'stamped'").base.timeout, 60ms);
+  EXPECT_EQ(limits_on("base = 'stamped'").base.lag, 10ms);
   EXPECT_THAT(error_of("[[robots]]\nbase = 'timeout'"), HasSubstr("base_timeout_ms = 50"));
   EXPECT_THAT(error_of("[[robots]]\nbase_link_ms = 2"), HasSubstr("no effect without base"));
-  EXPECT_THAT(
-      error_of(
-          "limits = {base_timeout_ms = 50, expire_after_ms = 70}\n[[robots]]\nbase = 'stamped'"),
-      HasSubstr("at least 30 below"));
 }
 
 TEST(Scenario, EveryShippedFileLoads) {

@@ -75,6 +75,14 @@ robot::Pin read_pin(config::Table root) {
   return pin;
 }
 
+std::string describe_base(const guard::BaseContract& base) {
+  if (base.kind == guard::BaseContract::Kind::kStamped) {
+    return fmt::format("reads deadlines from stamps, and acts within {} ms", base.lag / 1ms);
+  }
+  if (base.timeout == 0ms) return "obeys deadlines";
+  return fmt::format("times out after {} ms", base.timeout / 1ms);
+}
+
 std::string describe_tasks(const RobotConfig& config) {
   const RobotOptions& options = config.options;
   const double most = config.membership.key.claim.identity.weight;
@@ -189,12 +197,12 @@ std::string describe(const RobotConfig& config) {
   };
   return fmt::format(
       "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
-      "  drives {}\n  turns {}\n  the base times out after {} ms\n{}  a lease that runs out {}\n{} "
+      "  drives {}\n  turns {}\n  the base {}\n{}  a lease that runs out {}\n{} "
       " "
       "{}\n",
       config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
       limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
-      limits.base.timeout / 1ms, top ? "  " + *top + "\n" : "",
+      describe_base(limits.base), top ? "  " + *top + "\n" : "",
       limits.stop_within_um > 0
           ? fmt::format("may ease to a stop within {} m", limits.stop_within_um / 1e6)
           : "ends in the full brake",

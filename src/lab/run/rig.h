@@ -66,7 +66,7 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
   void write(const std::optional<guard::Command>& command, const keeper::Frame& frame) override {
     const Duration now = station_.site.clock.now();
     left_at_ = skew_.read(now);
-    bay_.commands.add({now, {boot_, *left_at_, command, frame}});
+    bay_.commands.add({now, Written{boot_, *left_at_, command, frame}.stamped_for(group_.base)});
   }
 
   void tell_trip() {

@@ -25,15 +25,9 @@ void read_base(config::Table& table, RobotGroup& group) {
   if (base.timeout == 0ms) {
     return table.refuse("base", "needs a timeout; write base_timeout_ms = 50 under [limits]");
   }
-  // A robot's config states the longest that its base keeps to a command.
-  if (base.kind == Kind::kStamped) limits.base.timeout += BaseSpec::kLooksEvery;
-  limits = guard::without_deadlines(limits);
-  if (limits.base.timeout > std::min(limits.expire_after, guard::kStopWithin) - kTickPeriod &&
-      base.kind == Kind::kStamped) {
-    table.refuse("base",
-                 "looks only every 10 ms, so base_timeout_ms must be at most 270, and at least 30 "
-                 "below expire_after_ms");
-  }
+  limits = base.kind == Kind::kStamped
+               ? guard::with_stamped_deadlines(limits, BaseSpec::kLooksEvery)
+               : guard::without_deadlines(limits);
 }
 
 }  // namespace leash::lab

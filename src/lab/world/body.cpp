@@ -150,7 +150,7 @@ std::optional<Instant> Body::lapse_if_taken(const Written& written) {
   }
   if (base_.kind == BaseSpec::Kind::kTimeout) return now + base_.timeout;
   if (base_.kind == BaseSpec::Kind::kStamped) {
-    const Instant lapses = next_look(written.sent + base_.timeout);
+    const Instant lapses = next_look(written.sent - written.stamp_age + base_.timeout);
     return only_if(now < lapses, lapses);
   }
   return only_if(now <= written.command->accept_by, written.command->valid_until);

@@ -31,6 +31,14 @@ struct Written {
   Instant sent;
   std::optional<guard::Command> command;  // Absent only if the frame is no command.
   keeper::Frame frame{};                  // All that a keeper gets. No other base reads it.
+  Duration stamp_age{};                   // Its stamp is that long before `sent`.
+
+  // With the command's deadline in its stamp, as the ROS bridge writes it.
+  [[nodiscard]] Written stamped_for(const BaseSpec& base) const {
+    Written stamped = *this;
+    if (command) stamped.stamp_age = sent + base.timeout - command->valid_until;
+    return stamped;
+  }
 };
 
 // A plain value, whose state at a time does not depend on how often it was advanced. A copy can
@@ -50,7 +58,7 @@ class Body {
   [[nodiscard]] bool at_rest() const { return velocity_at(now_) == Velocity{}; }
   // What a base with no keeper tells its board.
   [[nodiscard]] guard::Senses senses() const {
-    return {.base_at_rest = at_rest(), .takes_renewals = base_.kind == BaseSpec::Kind::kDeadlines};
+    return {.base_at_rest = at_rest(), .takes_renewals = base_.kind != BaseSpec::Kind::kTimeout};
   }
   // Only for a keeper.
   [[nodiscard]] const Firmware& firmware() const { return *firmware_; }
@@ -97,7 +105,7 @@ class Body {
   Duration lapses_at_{};
   Duration next_watchdog_at_ = Duration::max();
   std::optional<Firmware> firmware_;  // If it has one, that moves the wheels.
-  // A ring. A tick writes two frames at most, and none is on its way for longer than a tick.
+  // A ring. A tick writes three frames at most, and none is on its way for longer than a tick.
   std::array<OnItsWay, 8> on_their_way_{};
   std::uint64_t written_ = 0;
   std::uint64_t arrived_ = 0;

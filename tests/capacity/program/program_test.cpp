@@ -100,7 +100,8 @@ TEST_F(Capacity, AnswersForEachGroupsExpiryAndSaysWhatItLeftOut) {
 TEST_F(Capacity, CountsTheLeaseThatEachKindOfBaseTakes) {
   const std::string fleet = "duration_s = 30\nrobots.count = 4\nservers.count = 4\n";
   const json deadlines = answer(file("a.toml", fleet));
-  const json timeout = answer(file("b.toml", fleet + "robots.base = 'timeout'\nlimits.base_timeout_ms = 50"));
+  const json timeout =
+      answer(file("b.toml", fleet + "robots.base = 'timeout'\nlimits.base_timeout_ms = 50"));
   EXPECT_THAT(deadlines["remarks"].dump(), HasSubstr("base_timeout_ms"));
   EXPECT_EQ(timeout["remarks"].size(), 0);
   const auto metres = [](const json& got) -> double {
@@ -109,7 +110,8 @@ TEST_F(Capacity, CountsTheLeaseThatEachKindOfBaseTakes) {
   EXPECT_GT(metres(timeout), 1);
   EXPECT_LT(metres(timeout), 0.8 * metres(deadlines)) << "a lease of 130 ms has lost 50";
 
-  const std::string other = file("c.toml", fleet + "robots.base = 'keeper'\nrobots.base_link_ms = 2");
+  const std::string other =
+      file("c.toml", fleet + "robots.base = 'keeper'\nrobots.base_link_ms = 2");
   EXPECT_EQ(metres(answer(other + " --base timeout")), metres(timeout));
   const json stamped = answer(other + " --base stamped");
   EXPECT_EQ(stamped["bases"], json::array({"stamped"}));

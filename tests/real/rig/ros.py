@@ -98,12 +98,13 @@ class RosRobot:
     """A bridge with a base, a camera and a server that plans 0.5 m/s, but no stop node and no
     orders. `ros` is lines for that table, and `config` is as in Site.robot_config()."""
 
-    def __init__(self, site, ros="", subnet=False, stamped=True, fast=False, **config):
+    def __init__(self, site, ros="", subnet=False, stamped=True, fast=False, model=None, slots=2,
+                 **config):
         own_network()
         self.site, self.fast = site, fast
         self.env = {"NODE_SUBNET": "1"} if subnet else {}
         self.log = site.folder / "ros.log"
-        site.server(Kserve(slow(0.03, steady(0.5))).url, slots=2)
+        site.server((model or Kserve(slow(0.03, steady(0.5)))).url, slots=slots)
         ros += '\ndiscovery = "subnet"\ndomain_id = 0' if subnet else ""
         ros += "" if stamped else '\ncommand_type = "Twist"'
         site.robot_config("ros", **{"limits": "base_timeout_ms = 50"} | config

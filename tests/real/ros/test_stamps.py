@@ -1,0 +1,23 @@
+"""With cmd_vel_timeout_ms, a base that counts its timeout from the stamp obeys each deadline."""
+from rig import Kserve, slow, steady, wait_for
+from rig.ros import RosRobot
+
+TIMEOUT = 0.04
+# From an image's stamp: the expiry, less the controller's period and image_stamp_lag_ms.
+LEASE = 0.5 - 0.01 - 0.03
+
+
+def test_a_leases_last_command_times_out_at_its_expiry(site):
+    def at_expiries():
+        """Any other command times out a whole tick after the one before it."""
+        ends = [at - age + TIMEOUT for at, v, _, age in robot.commands() if v]
+        expiries = [at + LEASE for at, _ in robot.camera.of("exposed")]
+        return [end for before, end in zip(ends, ends[1:]) if end - before < 0.018
+                and any(abs(end - expiry) < 0.001 for expiry in expiries)]
+
+    robot = RosRobot(site, ros="cmd_vel_timeout_ms = 40", model=Kserve(slow(0.3, steady(0.5))),
+                     slots=1)
+    robot.camera.do("set", "image_delay", 0.001)
+    robot.stop_node(), robot.instruct()
+    assert wait_for(lambda: len(at_expiries()) >= 10, 60), robot.said()
+    assert min(age for *_, age in robot.commands()) >= 0, "no stamp is in the future"
