@@ -94,6 +94,7 @@ std::pair<host::RobotConfig, KeeperSettings> read_keeper_robot_config(config::Ta
     root.table("limits").refuse("base_timeout_ms",
                                 "does not apply to a keeper, which obeys deadlines; remove it");
   }
+  config.options.limits.base.kind = guard::BaseContract::Kind::kKeeper;
   return {std::move(config), read_keeper_settings(root.table("keeper"))};
 }
 

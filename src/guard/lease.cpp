@@ -53,6 +53,7 @@ void Lease::start(const Schedule& schedule) {
   running_ = schedule;
   ramp_tick_ = running_.eased ? running_.rest_tick : running_.brake_tick;
   if (running_.blend > 0ms) ++ramp_tick_;
+  if (running_.runs_out) ramp_tick_ = running_.brake_tick + 2;
 }
 
 void Lease::forget_due(Tick tick) {
@@ -84,11 +85,13 @@ Command Lease::command(Tick tick, Velocity last, Velocity braked) const {
   if (tick < end_after(tick)) return {tick, running_.at(tick), Source::kPlan, running_.frame};
   const Velocity slower = follows_schedule(tick) ? running_.at(tick) : braked;
   if (slower == Velocity{}) return {tick};
+  const bool runs_out = running_.runs_out && follows_schedule(tick);
   return {.tick = tick,
           .velocity = slower,
           .source = Source::kBrake,
           .frame = running_.frame,
-          .eases = follows_schedule(tick) && slower != brake(limits_, last)};
+          .eases = !runs_out && follows_schedule(tick) && slower != brake(limits_, last),
+          .runs_out = runs_out};
 }
 
 // Once an ease has begun, the stop never falls behind the one that takes all the time and room

@@ -233,7 +233,10 @@ void Pacer::sent(const Lease& lease, Instant left, bool lost) {
   // A late command has used up the stop's time. But one that may be leaving just now would put the
   // brake off by a whole step.
   if (sent_late_) spare_quarters_ = lost ? quarters_if_lost(limits_, lease.running(), last_) : 0;
-  if (!limits_.base.only_times_out()) {
+  if (starts_between_ticks(limits_)) {
+    // It bears a command that comes after it has begun to brake.
+    if (!sent_late_) holds_until_ = grid_.start_of(tick_) + kCommandLife;
+  } else if (!limits_.base.only_times_out()) {
     if (!sent_late_) holds_until_ = last_.valid_until;
   } else if (!sent_late_ || (!lost && left < holds_until_)) {
     holds_until_ = decided_at_ + limits_.base.timeout;
@@ -256,18 +259,23 @@ bool Pacer::may_yet_leave() const { return lost_ && !unsent_; }
 
 bool Pacer::may_renew(Instant now) const {
   if (renewed_ || sent_late_ || limits_.base.only_times_out()) return false;
-  return last_.valid_until < next_tick_at() + kSpareTime && last_.velocity != Velocity{} &&
-         now + timing_.time_on_link < last_.valid_until;
+  if (last_.velocity == Velocity{}) return false;
+  const bool lapses_soon = last_.valid_until < next_tick_at() + kSpareTime;
+  if (starts_between_ticks(limits_)) {
+    return now < next_tick_at() && !silent_ && (lapses_soon || last_.source == Source::kBrake);
+  }
+  return lapses_soon && now + timing_.time_on_link < last_.valid_until;
 }
 
 Command Pacer::renewal(FrameNumber frame) const {
-  return {.tick = tick_ + 1,
-          .velocity = last_.velocity,
-          .source = Source::kPlan,
-          .frame = frame,
-          .valid_until = next_tick_at() + kTickPeriod,
-          .accept_by = last_.valid_until,
-          .between_ticks = true};
+  return {
+      .tick = tick_ + 1,
+      .velocity = last_.velocity,
+      .source = Source::kPlan,
+      .frame = frame,
+      .valid_until = next_tick_at() + kTickPeriod,
+      .accept_by = starts_between_ticks(limits_) ? next_tick_at() + kSpareTime : last_.valid_until,
+      .between_ticks = true};
 }
 
 void Pacer::renewed(bool surely) {

@@ -37,7 +37,7 @@ class Pacer {
   void left_after_all(Instant left) { beat_.note_left(left); }
 
   // A stall at the start of the next tick would let the base brake, and a renewal that is sent now
-  // can still prevent that.
+  // can still prevent that. On a keeper, it can also end a brake.
   [[nodiscard]] bool may_renew(Instant now) const;
   [[nodiscard]] Command renewal(FrameNumber frame) const;
   void renewed(bool surely);

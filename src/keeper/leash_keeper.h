@@ -33,10 +33,11 @@ enum {
 /* No command is valid for longer. An enumerator is an int, which may have only 16 bits. */
 #define LEASH_KEEPER_LONGEST_US 45000L
 
-/* A frame's first byte is the version times 16, plus one of these. */
-enum { LEASH_HELLO = 1, LEASH_COMMAND, LEASH_LIMITS, LEASH_REPORT };
+/* A frame's first byte is the version times 16, plus one of these. LEASH_RUN_OUT is a command that
+ * sets no speeds: those of the command before it last until their own deadline. */
+enum { LEASH_HELLO = 1, LEASH_COMMAND, LEASH_LIMITS, LEASH_REPORT, LEASH_RUN_OUT };
 /* Each one's bytes, without the CRC. */
-enum { LEASH_COMMAND_BYTES = 29, LEASH_LIMITS_BYTES = 31, LEASH_REPORT_BYTES = 39 };
+enum { LEASH_COMMAND_BYTES = 29, LEASH_LIMITS_BYTES = 31, LEASH_REPORT_BYTES = 40 };
 
 /* What became of a frame. Those before LEASH_TAKEN are counted as discards. */
 enum leash_verdict {
@@ -148,11 +149,12 @@ struct leash_keeper {
   struct leash_reader reader;
   uint32_t boot, counter;
   int64_t clock; /* Microseconds since the start. It does not wrap. */
-  int64_t valid_until, report_at;
+  int64_t valid_until, drives_until, report_at;
   /* The latest command that was heard. */
   uint32_t board, number;
   int64_t heard_at;
   uint8_t verdict;
+  uint8_t behind_ms;             /* The time that the speeds then needed to rise to it. */
   uint8_t discards[LEASH_TAKEN]; /* By reason. They wrap. */
   bool owes_answer, owes_limits;
 };
@@ -212,7 +214,7 @@ static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
   if (keeper->counter - now <= LEASH_KEEPER_STEP_US) return;
   const uint32_t passed = now - keeper->counter;
   const int64_t clock = keeper->clock + passed;
-  const int64_t brakes_at = keeper->valid_until - LEASH_KEEPER_STEP_US;
+  const int64_t brakes_at = keeper->drives_until - LEASH_KEEPER_STEP_US;
   keeper->counter = now;
   if (clock >= brakes_at) {
     leash_run_until(keeper, brakes_at);
@@ -221,7 +223,15 @@ static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
   leash_run_until(keeper, clock);
 }
 
-static inline enum leash_verdict leash_take(struct leash_keeper* keeper, const uint8_t* at) {
+static inline uint8_t leash_ms_to_rise(const struct leash_axis* axis) {
+  const int sign = axis->target < 0 ? -1 : 1;
+  const int64_t from = sign * axis->speed, rise = sign * axis->target - (from > 0 ? from : 0);
+  const int64_t ms = rise > 0 && axis->accel > 0 ? rise / axis->accel / 1000 : 0;
+  return (uint8_t)(ms < 0xFF ? ms : 0xFF);
+}
+
+static inline enum leash_verdict leash_take(struct leash_keeper* keeper, int kind,
+                                            const uint8_t* at) {
   const int64_t linear = (int32_t)leash_get(&at, 4), angular = (int32_t)leash_get(&at, 4);
   const int64_t accept_by = (int64_t)leash_get(&at, 6);
   const int64_t valid_until = accept_by + (int64_t)leash_get(&at, 2);
@@ -231,20 +241,25 @@ static inline enum leash_verdict leash_take(struct leash_keeper* keeper, const u
       (angular < 0 ? -angular : angular) > keeper->limits.angular.max) {
     return LEASH_TOO_FAST;
   }
+  keeper->valid_until = valid_until;
+  if (kind == LEASH_RUN_OUT) return LEASH_TAKEN;
+  keeper->drives_until = valid_until;
   keeper->linear.target = linear * 1000000;
   keeper->angular.target = angular * 1000000;
-  keeper->valid_until = valid_until;
+  const uint8_t v = leash_ms_to_rise(&keeper->linear), w = leash_ms_to_rise(&keeper->angular);
+  keeper->behind_ms = v > w ? v : w;
   return LEASH_TAKEN;
 }
 
-static inline enum leash_verdict leash_hear(struct leash_keeper* keeper, const uint8_t* at) {
+static inline enum leash_verdict leash_hear(struct leash_keeper* keeper, int kind,
+                                            const uint8_t* at) {
   const uint32_t boot = (uint32_t)leash_get(&at, 4), board = (uint32_t)leash_get(&at, 4);
   const uint32_t number = (uint32_t)leash_get(&at, 4);
   if (boot != keeper->boot) return LEASH_OTHER_BOOT;
   if (board != keeper->board && keeper->clock <= keeper->valid_until) return LEASH_OTHER_BOARD;
   if (board == keeper->board && number == keeper->number) return LEASH_COPY;
   if (board == keeper->board && (int32_t)(number - keeper->number) < 0) return LEASH_OUT_OF_ORDER;
-  const enum leash_verdict verdict = leash_take(keeper, at);
+  const enum leash_verdict verdict = leash_take(keeper, kind, at);
   keeper->board = board;
   keeper->number = number;
   keeper->heard_at = keeper->clock;
@@ -261,9 +276,9 @@ static inline bool leash_keeper_receive(struct leash_keeper* keeper, uint32_t no
   enum leash_verdict verdict = LEASH_UNKNOWN;
   if (size < 0) {
     verdict = LEASH_DAMAGED;
-  } else if (kind == LEASH_COMMAND && size == LEASH_COMMAND_BYTES) {
+  } else if ((kind == LEASH_COMMAND || kind == LEASH_RUN_OUT) && size == LEASH_COMMAND_BYTES) {
     leash_advance(keeper, now);
-    verdict = leash_hear(keeper, keeper->reader.bytes + 2);
+    verdict = leash_hear(keeper, kind, keeper->reader.bytes + 2);
   } else if (keeper->reader.bytes[1] % 16 == LEASH_HELLO) { /* Of any version. */
     keeper->owes_limits = true;
     return false;
@@ -316,6 +331,7 @@ static inline size_t leash_keeper_report(struct leash_keeper* keeper, uint32_t n
   leash_put(&at, keeper->number, 4);
   leash_put(&at, keeper->verdict, 1);
   leash_put(&at, ago < 0xFFFF ? (uint64_t)ago : 0xFFFF, 2);
+  leash_put(&at, keeper->behind_ms, 1);
   leash_put(&at, (v->speed | v->target | w->speed | w->target) != 0, 1);
   leash_put(&at, (uint32_t)measured.linear, 4);
   leash_put(&at, (uint32_t)measured.angular, 4);

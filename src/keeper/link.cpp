@@ -117,7 +117,9 @@ void Link::on_report(Instant now, const std::uint8_t* at) {
   const auto number = static_cast<std::uint32_t>(leash_get(&at, 4));
   const bool taken = leash_get(&at, 1) == LEASH_TAKEN;
   const Duration ago(leash_get(&at, 2));
+  const std::chrono::milliseconds behind(leash_get(&at, 1));
   if (board == board_) on_answer(now, number, taken, stamp - ago, ago);
+  if (board == board_ && taken && number == planned_) wheels_behind_ = behind;
   // After a quick restart, the last program's command may still hold, and ours would be turned
   // away.
   if (is_first && number != 0)
@@ -172,6 +174,8 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
   sent_[++number_ % sent_.size()] = {now, slewed_};
   accept_by_ = command.accept_by;
   taken_at_.reset();
+  counts_ = !command.between_ticks;
+  if (counts_ && command.source == guard::Source::kPlan) planned_ = number_;
   if (!health_.limits || !agree(*health_.limits, limits_) || !boot_->clock.known()) {
     return std::nullopt;
   }
@@ -184,7 +188,8 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
     boot_->may_move_until = std::max(boot_->may_move_until, accept_by);
   }
   Frame frame;
-  std::uint8_t* at = leash_open(frame.bytes.data(), LEASH_COMMAND);
+  std::uint8_t* at =
+      leash_open(frame.bytes.data(), command.runs_out ? LEASH_RUN_OUT : LEASH_COMMAND);
   for (const std::uint32_t field : {boot_->id, board_, number_}) leash_put(&at, field, 4);
   leash_put(&at, static_cast<std::uint32_t>(target.linear_um_s), 4);
   leash_put(&at, static_cast<std::uint32_t>(target.angular_urad_s), 4);
@@ -195,7 +200,7 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
 }
 
 std::optional<Instant> Link::settle() {
-  if (std::exchange(settled_, number_) == number_) return taken_at_;
+  if (!std::exchange(counts_, false)) return taken_at_;
   health_.unconfirmed += taken_at_ ? 0 : 1;
   run_ = taken_at_ ? std::clamp(run_ + 1, 1, kSoundAfter) : std::clamp(run_ - 1, -kPoorAfter, -1);
   poor_ = run_ == -kPoorAfter || (poor_ && run_ < kSoundAfter);

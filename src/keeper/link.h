@@ -83,9 +83,14 @@ class Link {
   std::optional<Frame> hello(Instant now);
   // `now` is before the write. Absent while the keeper's clock or limits are unknown.
   std::optional<Frame> command(Instant now, const guard::Command& command);
-  // From when the next command is due: a time by which the keeper had taken the last, on the
-  // keeper's own word. Absent if it was discarded or lost, or the word has yet to come.
+  // A time by which the keeper had taken the last command, on the keeper's own word. Absent if it
+  // was discarded or lost, or the word has yet to come.
+  [[nodiscard]] std::optional<Instant> taken_at() const { return taken_at_; }
+  // The same, once the next tick is due. It counts toward the link's health, except for a command
+  // between ticks, whose answer may have had no time.
   std::optional<Instant> settle();
+  // How long the keeper's speeds needed to rise to the last command that a plan gave on a tick.
+  [[nodiscard]] Duration wheels_behind() const { return wheels_behind_; }
 
   // It has lately said that it and its wheels stand, and no command on its way can change that.
   [[nodiscard]] bool at_rest(Instant now) const;
@@ -134,7 +139,9 @@ class Link {
   std::optional<Odometry> odometry_;
   std::uint32_t number_ = 0;
   std::uint32_t answered_ = 0;
-  std::uint32_t settled_ = 0;
+  std::uint32_t planned_ = 0;  // The last command that a plan gave on a tick.
+  bool counts_ = false;        // The last command is a tick's, and has not been settled.
+  Duration wheels_behind_{};
   Duration slewed_{};            // All slews so far, without their signs.
   std::array<Sent, 64> sent_{};  // A ring, by number.
   Instant accept_by_;            // Of the last command.

@@ -56,7 +56,8 @@ void Tally::on_hindrance(Reason own, Reason relays) {
   }
 }
 
-void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays) {
+void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays,
+                std::int32_t overstated_um_s) {
   missed_ticks += static_cast<std::uint64_t>(report.misses());
   ticks += 1 + static_cast<std::uint64_t>(report.skipped);
   if (!report.only_held) {
@@ -84,7 +85,9 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, R
   } else {
     timesheet.add_unplanned(relays, speed);
   }
-  if (velocity != Velocity{}) advance(velocity);
+  if (velocity == Velocity{}) return;
+  const std::int32_t doubt = std::clamp(velocity.linear_um_s, -overstated_um_s, overstated_um_s);
+  advance({velocity.linear_um_s - doubt, velocity.angular_urad_s});
 }
 
 void Tally::pass(Duration time, const guard::Report& report, bool wanting) {

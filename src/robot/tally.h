@@ -46,7 +46,8 @@ struct Tally {
   // What keeps plans away from now on: a reason of its own, or else its relay's.
   void on_hindrance(Reason own, Reason relays);
   // `relays` is the reason that its relay gives at this moment.
-  void add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays);
+  void add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays,
+           std::int32_t overstated_um_s = 0);
 
  private:
   void pass(Duration time, const guard::Report& report, bool wanting);

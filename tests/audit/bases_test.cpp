@@ -41,6 +41,15 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
   }
 }
 
+TEST(Bases, AKeepersLogPassesAloneAndItsWheelsStayNearIt) {
+  Doctor run("expire_after_ms = 200\n", "keeper");
+  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+  ASSERT_FALSE(run.robot().renewals.empty());
+  for (const Motor& row : run.robot().motors) {
+    EXPECT_NEAR(row.base_before.linear_um_s, row.velocity.linear_um_s, 150'000) << row.tick;
+  }
+}
+
 TEST(Bases, ALogOfSlowedPlansPassesAloneAndNotWithoutItsTop) {
   Doctor run(kTimeout, "timeout");
   ASSERT_EQ(run.audit().verdict.top_speed_um_s, 920'000);

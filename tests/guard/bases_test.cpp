@@ -57,5 +57,120 @@ TEST(StampedBase, TheLagCountsTowardTheStop) {
   EXPECT_EQ(eased_ticks(21ms), 11);
 }
 
+constexpr Limits kOnKeeper{.base = {BaseContract::Kind::kKeeper}};
+
+TEST(Keeper, ATailStatesTheSpeedAsEachTickBegins) {
+  const Schedule schedule = ending(kOnKeeper, 5ms);
+  EXPECT_EQ(schedule.brake_tick, 5);
+  EXPECT_EQ(schedule.blend, 5ms);
+  for (Tick tick = 5; tick < 25; ++tick) {
+    const Duration braking = std::max(kGrid.start_of(tick) - schedule.expires, 0us);
+    EXPECT_EQ(schedule.at(tick), braked(kOnKeeper, kFlatOut, braking)) << tick;
+  }
+  EXPECT_EQ(schedule.rest_tick, 18);
+  EXPECT_EQ(ending(kOnKeeper, 5ms, Steps({}), {}, {}).rest_tick, 5);
+}
+
+TEST(Keeper, NoLeaseRunsOutOverASpeedLimitOrIntoAnEase) {
+  EXPECT_TRUE(ending(kOnKeeper, 5ms, Steps(kFlatOut), {600'000}).runs_out);
+  const Schedule too_fast = ending(kOnKeeper, 5ms, Steps(kFlatOut), {599'999});
+  EXPECT_FALSE(too_fast.runs_out);
+  EXPECT_EQ(too_fast.at(5).linear_um_s, 520'000);
+  Limits eased = kOnKeeper;
+  eased.stop_within_um = 150'000;
+  EXPECT_FALSE(ending(eased, 15ms).runs_out);
+}
+
+// A lease rises from rest on ticks 1 to 10, and expires 5 ms into the next.
+class Gap : public testing::Test {
+ protected:
+  static constexpr Senses kRenews{.takes_renewals = true};
+  static constexpr Velocity kTop{300'000, 600'000};
+
+  explicit Gap(const Limits& limits = kOnKeeper) : limits_(limits), guard_(limits, kGrid) {
+    tick({.base_at_rest = true});
+    give(1, 1, kGrid.start_of(11) + 5ms + limits.base.lag);
+    for (int i = 0; i < 9; ++i) tick();
+  }
+
+  void give(std::uint64_t frame, Tick first, Instant too_old) {
+    Schedule schedule =
+        make_schedule(limits_, kGrid, Steps(kFlatOut).plan(frame), too_old - 500ms, first, speed_)
+            .value();
+    schedule.id = ScheduleId{frame};
+    schedule.renews = true;
+    guard_.take({.epoch = Epoch{1}, .instruction = InstructionId{1}, .durable = schedule});
+  }
+
+  Command tick(Senses senses = kRenews, Duration late = 0ms) {
+    const Instant now = guard_.next_tick_at() + late;
+    const Command command = guard_.tick(now, senses, {}).command.value();
+    guard_.sent(now);
+    speed_ = command.velocity;
+    return command;
+  }
+
+  Limits limits_;
+  Guard guard_;
+  Velocity speed_;
+};
+
+TEST_F(Gap, TheKeeperIsLeftToBrakeFromTheExpiry) {
+  EXPECT_FALSE(guard_.may_renew(kGrid.start_of(9)));
+  EXPECT_EQ(tick().valid_until, kGrid.start_of(11) + 5ms);
+  EXPECT_TRUE(guard_.may_renew(kGrid.start_of(10)));
+  for (const std::int32_t speed : {300'000, 240'000, 160'000}) {
+    const Command command = tick();
+    EXPECT_EQ(command.source, Source::kBrake);
+    EXPECT_EQ(command.velocity.linear_um_s, speed);
+    EXPECT_EQ(command.runs_out, speed > 200'000);
+    EXPECT_FALSE(command.eases);
+  }
+}
+
+TEST_F(Gap, ALocalStopDoesNotWaitForTheExpiry) {
+  tick();
+  const Command command = tick({.local_stop = true});
+  EXPECT_FALSE(command.runs_out || command.eases);
+  EXPECT_EQ(command.velocity, brake(limits_, kTop));
+}
+
+TEST_F(Gap, ADurablePlanEndsTheBrakeBeforeItsFirstTick) {
+  for (int i = 0; i < 3; ++i) tick();
+  give(2, 13, kGrid.start_of(20));
+  const Instant now = kGrid.start_of(13) - 1us;
+  EXPECT_FALSE(guard_.renewal(now + 1us, kRenews));
+  EXPECT_FALSE(guard_.renewal(now, {.local_stop = true, .takes_renewals = true}));
+  const Command early = guard_.renewal(now, kRenews).value();
+  EXPECT_EQ(early.velocity, speed_);
+  EXPECT_EQ(early.frame, FrameNumber{2});
+  EXPECT_EQ(early.accept_by, kGrid.start_of(13) + kSpareTime);
+  EXPECT_EQ(early.valid_until, kGrid.start_of(14));
+}
+
+TEST_F(Gap, NoPlanEndsTheBrakeThatFollowsAFreeze) {
+  for (int i = 0; i < 2; ++i) tick();
+  ASSERT_FALSE(guard_.tick(kGrid.start_of(13), kRenews, {}).command);
+  EXPECT_FALSE(guard_.may_renew(kGrid.start_of(13)));
+}
+
+TEST_F(Gap, AJoinNeedsNeitherARenewalNorAGentlerStart) {
+  tick();
+  give(2, 11, kGrid.start_of(20));
+  EXPECT_EQ(tick(kRenews, 12ms).velocity.linear_um_s, 330'000);
+}
+
+struct StampedGap : Gap {
+  StampedGap() : Gap(with_stamped_deadlines({}, 10ms)) {}
+};
+
+TEST_F(StampedGap, RestAfterARenewalIsAwaitedForTheLagToo) {
+  tick();
+  guard_.renewed(true);
+  const Instant rests = kGrid.start_of(12) + 10ms + time_to_stop(limits_, kTop);
+  EXPECT_TRUE(Guard(guard_).tick(rests - 1us, {.base_at_rest = true}).awaits_rest);
+  EXPECT_FALSE(guard_.tick(rests, {.base_at_rest = true}).awaits_rest);
+}
+
 }  // namespace
 }  // namespace leash::guard

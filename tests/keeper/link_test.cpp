@@ -99,6 +99,51 @@ TEST_F(KeeperLink, NothingIsSentOrBelievedUntilTheKeeperHasGivenItsLimits) {
   EXPECT_FALSE(link.hello(now));
 }
 
+TEST_F(KeeperLink, ARunOutKeepsThePlansCommandUntilItsOwnDeadlineAndNoLonger) {
+  talk(21ms);
+  drive({500'000, 0}, 20);
+  guard::Command last = plan({1'000'000, 0});
+  last.valid_until = now + 31ms;
+  ASSERT_TRUE(hear(link.command(now, last).value()));
+  talk(kTickPeriod);
+  const auto run_out = [&] {
+    guard::Command tail = plan({1'000'000, 0});
+    tail.source = guard::Source::kBrake;
+    tail.runs_out = true;
+    return hear(link.command(now, tail).value());
+  };
+  ASSERT_TRUE(run_out());
+  talk(10ms);
+  EXPECT_NEAR(wheels().linear_um_s, 545'000, 500);
+  talk(10ms);
+  ASSERT_TRUE(run_out());
+  talk(kTickPeriod);
+  EXPECT_NEAR(wheels().linear_um_s, 425'000, 500);
+}
+
+TEST_F(KeeperLink, TheWheelsAreBehindByWhatAPlansLastTickFound) {
+  talk(21ms);
+  drive({45'000, 30'000}, 1);
+  EXPECT_EQ(link.wheels_behind(), 30ms);
+  drive({0, -150'000}, 1);
+  EXPECT_EQ(link.wheels_behind(), 50ms);
+  guard::Command early = plan(kSlow);
+  early.between_ticks = true;
+  ASSERT_TRUE(hear(link.command(now, early).value()));
+  talk(5ms);
+  EXPECT_EQ(link.wheels_behind(), 50ms);
+}
+
+TEST_F(KeeperLink, ALostCommandBetweenTicksIsNoFault) {
+  talk(21ms);
+  guard::Command early = plan(kSlow);
+  early.between_ticks = true;
+  link.command(now, early);
+  EXPECT_FALSE(link.settle());
+  drive(kSlow, 1);
+  EXPECT_EQ(link.health().unconfirmed, 0);
+}
+
 TEST_F(KeeperLink, ACommandCountsOnlyOnTheKeepersWord) {
   talk(21ms);
   ASSERT_TRUE(hear(command(kSlow)));

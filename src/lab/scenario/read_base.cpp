@@ -14,6 +14,7 @@ void read_base(config::Table& table, RobotGroup& group) {
                             {"stamped", Kind::kStamped},
                             {"keeper", Kind::kKeeper}});
   if (base.kind == Kind::kKeeper) {
+    limits.base.kind = guard::BaseContract::Kind::kKeeper;
     base.link = table.duration("base_link_ms", 1ms, {0, 20});
     base.drift_ppm = static_cast<std::int32_t>(std::ceil(read_drift_ppm(table)));
   } else if (table.has("base_link_ms")) {

@@ -60,7 +60,11 @@ def check_log(firmware, robot):
     rows = robot.logged()
     confirmed = [round(float(row["v"]), 6) for row in rows if row["confirmed"] == "1"]
     assert len(confirmed) > 20 and all(speed in took for speed in confirmed if speed)
-    assert len(rows) >= sum(command.v != 0 for _, command in firmware.taken())
+    # Only a tick's command is sent twice. One between ticks repeats a speed that is in the log.
+    moving = [command for _, command in firmware.taken() if command.v]
+    assert len(rows) >= sum(command[1:3] in firmware.copied for command in moving)
+    speeds = {round(float(row["v"]), 6) for row in robot.rows()}
+    assert {round(command.v, 6) for command in moving} <= speeds
 
 
 @pytest.mark.parametrize("medium", ["serial", "udp"])
@@ -71,6 +75,27 @@ def test_it_drives_stops_and_gives_odometry(site, medium):
         firmware.reaches(1)
         check_stop(firmware, robot)
     assert robot.do("robot.odometry().y_m") > 0.05
+    check_log(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_the_wheels_turn_between_ticks_at_both_ends_of_a_lease(site):
+    def turns():
+        """How often they rose after a lease's last tick, and before the first of the next."""
+        taken = firmware.taken()
+        late = early = 0
+        for (at, command), (then, after) in zip(taken, taken[1:]):
+            seconds = (then.clock - at.clock) / 1e6
+            late += command.runs_out and after.runs_out and at.v - then.v < 4 * seconds - 0.01
+        for (_, brake), (at, command), (then, _) in zip(taken, taken[1:], taken[2:]):
+            early += brake.v == 0 and command[1:3] not in firmware.copied and then.v > at.v > 0
+        return late, early
+
+    firmware, dice = Firmware(site), random.Random(1)
+    site.server(Kserve(slow(0.24, lambda: time.sleep(dice.uniform(0, 0.06)) or steady(1.0))).url)
+    robot = site.robot(setup=SETUP, limits="", rest=firmware.config)
+    assert wait_for(lambda: time.sleep(1) or min(turns()) >= 3, 60), turns()
+    check_stop(firmware, robot)
     check_log(firmware, robot)
     firmware.check_envelope()
 

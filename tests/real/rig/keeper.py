@@ -19,8 +19,8 @@ from .basics import ROOT, free_port, need, now, run, wait_for
 
 # `at` is no earlier than the truth, on the robot's clock. `taken` numbers a command, or is 0.
 Sample = collections.namedtuple("Sample", "at boot clock taken v w")
-Command = collections.namedtuple("Command", "sent boot number v w")
-COMMAND, REPORT, TRACED = 0x12, 0x14, struct.Struct("<xIqIii")
+Command = collections.namedtuple("Command", "sent boot number v w runs_out")
+COMMAND, REPORT, RUN_OUT, TRACED = 0x12, 0x14, 0x15, struct.Struct("<xIqIii")
 # For Site.robot().
 SETUP = """
 make_base = leash.keeper_base
@@ -51,7 +51,7 @@ class Firmware:
     def __init__(self, site, medium="serial", edit=("", "")):
         self.site, self.down, self.up = site, at_once, at_once
         self.commands, self.traced, self.offsets, self.replugging = [], [], {}, False
-        self.is_copy = False
+        self.is_copy, self.copied = False, set()
         example = ROOT / "examples/keeper"
         site.write("firmware.c", (example / "stm32f405.c").read_text().replace(*edit))
         run("arm-none-eabi-gcc", "-std=c99", "-pedantic", "-Wall", "-Wextra", "-Wconversion",
@@ -99,12 +99,15 @@ class Firmware:
                 self.udp.sendto(frame, self.board)
 
     def _note(self, plain):
-        if len(plain) == 29 and plain[0] == COMMAND:
+        if len(plain) == 29 and plain[0] in (COMMAND, RUN_OUT):
             boot, _, number, v, w = struct.unpack_from("<3I2i", plain, 1)
             self.is_copy = any(last[1:3] == (boot, number) for last in self.commands[-1:])
-            if not self.is_copy:
-                self.commands.append(Command(now(), boot, number, v / 1e6, w / 1e6))
-        elif len(plain) == 39 and plain[0] == REPORT:
+            if self.is_copy:
+                self.copied.add((boot, number))
+            else:
+                self.commands.append(
+                    Command(now(), boot, number, v / 1e6, w / 1e6, plain[0] == RUN_OUT))
+        elif len(plain) == 40 and plain[0] == REPORT:
             boot, clock = (int.from_bytes(part, "little") for part in (plain[1:5], plain[5:11]))
             offset = now() - clock / 1e6
             self.offsets[boot] = min(self.offsets.get(boot, offset), offset)
