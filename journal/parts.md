@@ -1,5 +1,7 @@
 # Large messages in parts
 
+Area: networks. Status: current, but its rule for frames is replaced by [one-path.md](one-path.md).
+
 Every message left as one burst. That is the quickest way over a good link, and at expiry 500 each millisecond costs
 1 to 2% of the metres. But a burst that is longer than a queue loses its end every time, one that is slow holds up
 heartbeats, and DTLS drops one that 64 marked heartbeats have overtaken.

@@ -103,6 +103,7 @@ class Client {
     wire::Envelope message;
     if (channel_.receive(now(), datagram, message) != wire::Channel::Received::kMessage) return;
     if (message.has_heartbeat()) echo(message.heartbeat());
+    if (message.has_frame()) newest_frame_ = message.frame().id().number();
     if (!message.has_frame() || message.frame().id().instruction() == 0) return;
     wire::Frame& frame = *message.mutable_frame();
     const Instant captured = wire::to_instant(frame.captured_us());
@@ -122,6 +123,7 @@ class Client {
     echo.set_sequence(++echoes_);
     echo.set_welcome(wire::OPEN);
     echo.set_epoch(epoch_);
+    echo.set_frame(newest_frame_);
     echo.set_send_from_us(wire::to_wire(Instant::min()));
     channel_.send(message);
   }
@@ -189,6 +191,7 @@ class Client {
   wire::Profile profile_;
   std::uint32_t epoch_ = 0;
   std::uint64_t echoes_ = 0;
+  std::uint64_t newest_frame_ = 0;
   std::multimap<Instant, std::function<void()>> tasks_;
   io::Timer timer_;
 };

@@ -16,6 +16,10 @@ static_assert(kLeastFrameGap * guard::Gate::kFrames > guard::kMaxAcceptWithin);
 constexpr Duration kFrameStuckAfter = 400ms;
 // At least this often, while parts pass at 0.8 Mbit/s.
 constexpr Duration kReceiptsCome = 60ms;
+// A path that delivers nothing, or nothing in time, is still tried this often.
+constexpr Duration kLongestFrameGap = 400ms;
+constexpr Duration kAnswersCome = 250ms;
+constexpr Duration kRestAfter = 1500ms;
 
 }  // namespace
 
@@ -23,7 +27,8 @@ bool FrameSender::offer(Instant now, RelayLink& primary, const CameraFrame& fram
                         Duration least_gap) {
   if (frame.captured - std::max(kLeastFrameGap, least_gap) < sent_capture_) return false;
   send_goal(now, &primary);
-  if (!has_room(now, primary)) return false;
+  if (!has_room(now, primary) || !can_arrive_in_time(now, primary.path(), frame.captured))
+    return false;
   sent_capture_ = frame.captured;
   send_frame(now, primary, frame);
   return true;
@@ -32,7 +37,7 @@ bool FrameSender::offer(Instant now, RelayLink& primary, const CameraFrame& fram
 void FrameSender::on_attached(const RelayLink& primary) {
   goal_sender_.on_attached(primary.goal_digest);
   carried_goal_ = 0;
-  uplink_.on_attached();
+  losses_ = {};
 }
 
 void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary) {
@@ -45,13 +50,11 @@ void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary)
 }
 
 void FrameSender::on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary) {
-  const Instant asked = wire::to_instant(echo.heartbeat_sent_us());
   from.goal_digest = echo.goal_digest();
   if (echo.has_intake()) from.courier.on_intake(now, echo.intake());
-  uplink_.on_any_echo(now, asked);
   if (!is_primary) return;
-  uplink_.on_echo(now, asked, echo, from.courier.busy());
-  if (uplink_.loses_bursts()) from.courier.distrust();
+  if (losses_.on_echo(now, echo, from.courier.busy())) unanswered_since_ = kNever;
+  if (losses_.loses_bursts()) from.courier.distrust();
 }
 
 void FrameSender::on_current_echo(const wire::Echo& echo) {
@@ -61,7 +64,7 @@ void FrameSender::on_current_echo(const wire::Echo& echo) {
 
 void FrameSender::on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt) {
   if (!from.courier.on_receipt(now, from.channel, receipt)) return;
-  if (!from.courier.trickles()) uplink_.on_progress();
+  if (!from.courier.trickles()) losses_.on_progress();
   from.filled_until = now + (from.courier.busy() ? kReceiptsCome : 0s);
   if (carried_goal_ == 0 || from.courier.busy()) return;
   carried_goal_ = 0;
@@ -108,14 +111,25 @@ void FrameSender::send_stand_in(RelayLink& to) {
 
 bool FrameSender::has_room(Instant now, const RelayLink& relay) const {
   // One frame may follow the last parts of a goal image.
-  if (relay.courier.busy() && (relay.courier.backed_up() || uplink_.awaits_a_frame())) return false;
-  return uplink_.has_room(now);
+  if (relay.courier.busy() && (relay.courier.backed_up() || losses_.awaits_a_frame())) return false;
+  if (!losses_.awaits_a_frame()) return true;
+  // A relay may ask for every frame. So while none arrives, their gaps double.
+  const Duration overdue = frame_sent_ - std::min(unanswered_since_, frame_sent_) -
+                           relay.path().least_round_trip() - kAnswersCome;
+  return now >= frame_sent_ + std::max(2 * losses_.spread(), std::min(overdue, kLongestFrameGap));
+}
+
+bool FrameSender::can_arrive_in_time(Instant now, const wire::Path& path, Instant captured) const {
+  const Duration there_and_back =
+      path.time_to_deliver(last_frame_.frame().observation().size()) + path.least_round_trip() / 2;
+  return now + there_and_back < captured + pilot_.settings().limits.accept_within ||
+         now - kLongestFrameGap >= frame_sent_;
 }
 
 void FrameSender::send_last_frame(Instant now, RelayLink& to) {
-  uplink_.on_frame_sent(now, FrameNumber{last_frame_.frame().id().number()});
+  losses_.on_frame_sent(now, FrameNumber{last_frame_.frame().id().number()});
   to.courier.send(now, to.channel, last_frame_);
-  const Duration fills = to.courier.busy() ? kReceiptsCome : uplink_.spread();
+  const Duration fills = to.courier.busy() ? kReceiptsCome : losses_.spread();
   to.filled_until = std::max(to.filled_until, now + fills);
 }
 
@@ -147,6 +161,7 @@ void FrameSender::send_frame(Instant now, RelayLink& to, const CameraFrame& fram
   observation.SerializeToString(sent.mutable_observation());
   pilot_.note_sent(frame.number, wire::checksum(sent.observation()));
   sent.set_lease_us(wire::to_wire(pilot_.lease_end(frame.captured) - frame.captured));
+  if (unanswered_since_ == kNever || frame_sent_ < now - kRestAfter) unanswered_since_ = now;
   frame_sent_ = now;
   send_last_frame(now, to);
 }

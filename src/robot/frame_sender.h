@@ -1,4 +1,5 @@
-// Sends the robot's frames and goal images to its relay, as fast as the path takes them.
+// Sends the robot's frames and goal images to its relay. A frame goes only if it can arrive in
+// time.
 #pragma once
 
 #include <cstdint>
@@ -6,9 +7,9 @@
 #include <string_view>
 
 #include "robot/attachment.h"
+#include "robot/frame_losses.h"
 #include "robot/goal_sender.h"
 #include "robot/pilot.h"
-#include "robot/uplink.h"
 
 namespace leash::robot {
 
@@ -43,7 +44,6 @@ class FrameSender {
   void on_attached(const RelayLink& primary);
   // Repeats the last frame, if the relay that was left may have missed it.
   void resend(Instant now, const RelayLink& left, RelayLink& primary);
-  void on_heartbeat_sent(Instant now) { uplink_.on_heartbeat_sent(now); }
   void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary);
   // Likewise, once the echo is known to be of the present epoch.
   void on_current_echo(const wire::Echo& echo);
@@ -51,10 +51,12 @@ class FrameSender {
   void on_timer(Instant now, RelayLink* primary);
 
   // Heartbeats pass, and for some time nothing larger has.
-  [[nodiscard]] bool loses_everything(Instant now) const { return uplink_.loses_everything(now); }
+  [[nodiscard]] bool loses_everything(Instant now) const { return losses_.loses_everything(now); }
 
  private:
   [[nodiscard]] bool has_room(Instant now, const RelayLink& relay) const;
+  [[nodiscard]] bool can_arrive_in_time(Instant now, const wire::Path& path,
+                                        Instant captured) const;
   void send_frame(Instant now, RelayLink& to, const CameraFrame& frame);
   void send_last_frame(Instant now, RelayLink& to);
 
@@ -63,7 +65,8 @@ class FrameSender {
   wire::Envelope last_frame_;
   Instant frame_sent_ = Instant::min();
   Instant sent_capture_ = Instant::min();
-  Uplink uplink_;
+  Instant unanswered_since_ = kNever;  // When the first left, since one reached any relay.
+  FrameLosses losses_;
   GoalSender goal_sender_;
   std::uint64_t carried_goal_ = 0;  // The digest of the one that is on its way in parts, if any.
 };

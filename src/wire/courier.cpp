@@ -7,24 +7,13 @@
 namespace leash::wire {
 namespace {
 
-constexpr double kLeastWindow = 4;
-constexpr double kMostWindow = Arrivals::kWindow;
 constexpr std::size_t kReceiptsInAWindow = 8;
 constexpr std::size_t kMostPartsForAReceipt = 16;
 // On a lossy radio, it takes a longer run of lost parts to show an overflow.
 constexpr double kRunByChance = 1e-6;
 constexpr std::size_t kLongestRun = 8;
-// The window grows while parts queue for less than this, and shrinks if they queue for twice that.
-constexpr Duration kShortQueue = 25ms;
-// One overflow may be a passing fault. A second shows a short queue, which is then seldom tried
-// again.
-constexpr Duration kShortestWariness = 250ms;
-constexpr Duration kLongestWariness = 10s;
 // So many paced parts leave together, which any queue holds.
 constexpr int kPartsAtOnce = 4;
-// While parts are paced, each that is lost narrows the window by one, and so many that arrive widen
-// it by one. So it settles where a queue loses one in nine, and lighter random loss costs no pace.
-constexpr double kArrivalsForALoss = 8;
 constexpr double kPartsInLostShare = 16;
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kMostReordering = 64ms;
@@ -42,16 +31,16 @@ bool names(const Receipt& receipt, Sequence sequence) {
 
 void Courier::send(Instant now, Channel& channel, const Envelope& message, Instant useless) {
   const std::size_t size = message.ByteSizeLong();
-  if (size <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
+  if (size <= kMaxWholeBytes) return channel.send(message);
   const std::size_t burst = (now == burst_at_ ? burst_ : 0) + Layout{size}.data_pieces();
-  if (busy() || burst > trusted_) return enqueue(now, channel, message, useless, true);
+  if (busy() || burst > window_.burst()) return enqueue(now, channel, message, useless, true);
   burst_ = burst;
   burst_at_ = now;
   channel.send(message);
 }
 
 void Courier::send_surely(Instant now, Channel& channel, const Envelope& message) {
-  if (message.ByteSizeLong() <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
+  if (message.ByteSizeLong() <= kMaxWholeBytes) return channel.send(message);
   enqueue(now, channel, message, kNever, false);
 }
 
@@ -62,26 +51,18 @@ void Courier::drop_all() {
 }
 
 void Courier::on_intake(Instant now, const Intake& intake) {
-  takes_parts_ = true;
   if (std::exchange(cut_short_, std::max(cut_short_, intake.cut_short())) < intake.cut_short()) {
     on_overflow(now);
   }
-  // The path has slowed, and heartbeats wait behind each burst.
-  if (Duration(intake.spread_us()) > 2 * kShortQueue && trusted_ > kRadioBurst) {
-    trusted_ = kRadioBurst;
-    window_ = std::min<double>(window_, kRadioBurst);
-  }
+  window_.on_spread(Duration(intake.spread_us()));
 }
 
 void Courier::on_overflow(Instant now) {
-  if (takes_parts_ && burst_at_ > narrowed_) narrow(now, burst_);
+  if (burst_at_ > window_.narrowed()) narrow(now, burst_);
 }
 
 void Courier::learn_from(const Courier& other) {
-  trusted_ = other.trusted_;
   window_ = other.window_;
-  narrowed_ = other.narrowed_;
-  wary_for_ = other.wary_for_;
   if (least_round_trip_ == Duration::max()) round_trip_ = other.round_trip_;
 }
 
@@ -99,12 +80,15 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
     flight->lost_at = std::min(flight->lost_at, flight->sent + patience);
     if (has_arrived(*flight)) note_arrival(*flight);
   }
-  adjust_window(now, std::erase_if(flights_, has_arrived), sample - least_round_trip_);
+  const Duration queued = sample - least_round_trip_;
+  longest_queued_ = std::max(longest_queued_, queued);
+  window_.on_arrived(now, std::erase_if(flights_, has_arrived), queued, window_filled_ ? parts_ : 0,
+                     round_trip_);
   probes_ = 0;
 
   progressed_ = now;
   std::erase_if(parcels_, [](const auto& parcel) { return parcel.second.arrived.is_enough(); });
-  if (!busy()) review_trust(now);
+  if (!busy() && !window_filled_ && !probed_) window_.on_passed_whole(now, parts_, longest_queued_);
   on_timer(now, channel);
   return true;
 }
@@ -138,7 +122,7 @@ bool Courier::backed_up() const {
 bool Courier::is_full() const {
   int unsent = 0;
   for (const auto& [number, parcel] : parcels_) unsent += static_cast<int>(parcel.unsent.size());
-  return round_trip_ * unsent / window_ > 2 * kShortQueue;
+  return round_trip_ * unsent / window_.parts() > SendWindow::kLongQueue;
 }
 
 void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless,
@@ -149,7 +133,7 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
   if (urgent)
     layout.parity_per_group = parity_needed(layout.data_pieces_in(0), channel.outbound_loss());
   // A link that is never idle must also learn that its path has grown longer.
-  first_receipt_ |= !busy() || window_ <= kRadioBurst;
+  first_receipt_ |= !busy() || window_.parts() <= kRadioBurst;
   if (!busy()) {
     progressed_ = now;
     longest_queued_ = 0s;
@@ -165,7 +149,8 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
 }
 
 void Courier::fill_window(Instant now, Channel& channel) {
-  const auto window = static_cast<std::size_t>(is_silent(now) ? kLeastWindow : window_);
+  const auto window =
+      static_cast<std::size_t>(is_silent(now) ? SendWindow::kLeast : window_.parts());
   const std::size_t for_a_receipt =
       std::clamp<std::size_t>(window / kReceiptsInAWindow, 1, kMostPartsForAReceipt);
   const Duration gap = part_gap(now);
@@ -191,8 +176,11 @@ void Courier::fill_window(Instant now, Channel& channel) {
 
 Part Courier::launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index) {
   unanswered_since_ = std::min(unanswered_since_, now);
-  flights_.push_back(
-      {.sequence = sequence, .parcel = parcel, .index = index, .sent = now, .paced = is_wary(now)});
+  flights_.push_back({.sequence = sequence,
+                      .parcel = parcel,
+                      .index = index,
+                      .sent = now,
+                      .paced = window_.is_wary(now)});
   const Parcel& whole = parcels_.at(parcel);
   const Layout& layout = whole.arrived.layout();
   return {{.layout = layout, .index = index, .number = parcel},
@@ -227,36 +215,14 @@ void Courier::forgive_overtaken(const Receipt& receipt) {
   std::erase_if(charged_, [&](Sequence one) {
     return std::cmp_greater(static_cast<std::int32_t>(receipt.newest() - one), kReceiptCovers);
   });
-  window_ += static_cast<double>(overtaken);
+  window_.forgive(overtaken);
   if (undo_ && names(receipt, undo_->lost)) {
     ++overtaken;
-    trusted_ = undo_->trusted;
     window_ = undo_->window;
-    narrowed_ = undo_->narrowed;
-    wary_for_ = undo_->wary_for;
     undo_.reset();
   }
   if (overtaken == 0) return;
   reordering_ = std::min(2 * std::max(reordering_, 2 * deviation_), kMostReordering);
-}
-
-void Courier::adjust_window(Instant now, std::size_t arrived, Duration queued) {
-  const auto parts = static_cast<double>(arrived);
-  longest_queued_ = std::max(longest_queued_, queued);
-  if (queued < kShortQueue && window_filled_) {
-    // A pace at which they all leave within a short while is quick enough.
-    const double enough =
-        static_cast<double>(parts_) * std::max(1.0, 1.0 * round_trip_ / kShortQueue);
-    if (!is_wary(now)) {
-      window_ += parts;
-    } else if (window_ < enough) {
-      window_ += parts / kArrivalsForALoss;
-    }
-  } else if (queued > 2 * kShortQueue && window_ > kRadioBurst) {
-    // No further, since the queue may be others' doing.
-    window_ = std::max<double>(kRadioBurst, window_ - parts / 2);
-  }
-  window_ = std::min(window_, kMostWindow);
 }
 
 void Courier::note_losses(Instant now, double usual_loss) {
@@ -268,13 +234,13 @@ void Courier::note_losses(Instant now, double usual_loss) {
   for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
     run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
     lost_share_ += (1 - lost_share_) / kPartsInLostShare;
-    if (run == telling_run && flight->sent > std::max(narrowed_, revived_)) {
-      const Undo undo{flight->sequence, trusted_, window_, narrowed_, wary_for_};
+    if (run == telling_run && flight->sent > std::max(window_.narrowed(), revived_)) {
+      const Undo undo{flight->sequence, window_};
       narrow(now, parts_);
       undo_ = undo;
     }
     if (flight->paced && flight->sent > revived_) {
-      window_ = std::max(kLeastWindow, window_ - 1);
+      window_.on_paced_loss();
       charged_.push_back(flight->sequence);
     }
     Parcel& parcel = parcels_.at(flight->parcel);
@@ -284,20 +250,8 @@ void Courier::note_losses(Instant now, double usual_loss) {
 }
 
 void Courier::narrow(Instant now, std::size_t too_many) {
-  trusted_ = 0;
-  const bool again = narrowed_ > now - wary_for_ - kLongestWariness;
-  window_ = std::clamp(static_cast<double>(too_many), kLeastWindow, window_);
-  wary_for_ = again ? kLongestWariness : kShortestWariness;
-  narrowed_ = now;
+  window_.on_overflow(now, too_many);
   undo_.reset();
-}
-
-// Parts that all left at once, queued little and kept their end would have made a good burst.
-void Courier::review_trust(Instant now) {
-  const bool quick = parts_ <= kRadioBurst || longest_queued_ < 2 * kShortQueue;
-  if (window_filled_ || probed_ || !quick || is_wary(now)) return;
-  // Frames vary a little in size.
-  trusted_ = std::max(trusted_, parts_ + parts_ / 8);
 }
 
 // A path that passes no parts is sent few. That says nothing of its queue, so it narrows nothing.
@@ -306,7 +260,7 @@ bool Courier::is_silent(Instant now) const {
 }
 
 Duration Courier::part_gap(Instant now) const {
-  return is_wary(now) ? round_trip_ / static_cast<int>(window_) : 0s;
+  return window_.is_wary(now) ? round_trip_ / static_cast<int>(window_.parts()) : 0s;
 }
 
 Instant Courier::probe_at() const {

@@ -15,17 +15,17 @@
 #include <vector>
 
 #include "wire/channel.h"
+#include "wire/send_window.h"
 
 namespace leash::wire {
 
 // Every call takes the same link's channel.
 class Courier {
  public:
-  // A radio is trusted with so many datagrams at once, until it shows that it bears more.
-  static constexpr std::size_t kRadioBurst = 32;
+  static constexpr std::size_t kRadioBurst = SendWindow::kFirst;
   static constexpr std::size_t kAnyBurst = std::numeric_limits<std::size_t>::max();
 
-  explicit Courier(std::size_t first_burst) : trusted_(first_burst) {}
+  explicit Courier(std::size_t first_burst) : window_(first_burst) {}
 
   // What is left of it at `useless` is dropped.
   void send(Instant now, Channel& channel, const Envelope& message, Instant useless = kNever);
@@ -34,7 +34,6 @@ class Courier {
   // Gives up the messages that have yet to arrive.
   void drop_all();
 
-  // Until the far end has sent one of these, it may be of release 0.3.0, and gets only bursts.
   void on_intake(Instant now, const Intake& intake);
   // True if it acknowledges a part that was under way.
   bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
@@ -42,7 +41,7 @@ class Courier {
   void learn_from(const Courier& other);
   // Bursts do not arrive, for whatever cause. It sends no more until parts have shown the path
   // sound.
-  void distrust() { trusted_ = 0; }
+  void distrust() { window_.distrust(); }
   // Bursts were too much for a queue.
   void on_overflow(Instant now);
 
@@ -80,10 +79,7 @@ class Courier {
   // How things stood before a run of parts seemed lost. They may only have been overtaken.
   struct Undo {
     Sequence lost = 0;
-    std::size_t trusted = 0;
-    double window = 0;
-    Instant narrowed;
-    Duration wary_for;
+    SendWindow window;
   };
 
   void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless,
@@ -93,28 +89,21 @@ class Courier {
   void note_arrival(const Flight& flight);
   void note_round_trip(Duration sample);
   void forgive_overtaken(const Receipt& receipt);
-  void adjust_window(Instant now, std::size_t arrived, Duration queued);
   void note_losses(Instant now, double usual_loss);
   void narrow(Instant now, std::size_t too_many);
-  void review_trust(Instant now);
-  [[nodiscard]] bool is_wary(Instant now) const { return narrowed_ >= now - wary_for_; }
   [[nodiscard]] bool is_silent(Instant now) const;
   [[nodiscard]] Instant probe_at() const;
   [[nodiscard]] Duration part_gap(Instant now) const;
 
-  bool takes_parts_ = false;
-  std::size_t trusted_;    // The datagrams that may leave at once as bursts.
-  std::size_t burst_ = 0;  // Those that did, at `burst_at_`.
+  SendWindow window_;
+  std::size_t burst_ = 0;  // The datagrams that left as bursts at `burst_at_`.
   Instant burst_at_ = Instant::min();
   std::uint32_t cut_short_ = 0;
 
   std::map<Sequence, Parcel> parcels_;
   Sequence next_parcel_ = 0;
-  std::vector<Flight> flights_;  // Oldest first.
-  double lost_share_ = 0;        // Of the last parts whose fate a receipt has shown.
-  double window_ = kRadioBurst;
-  Instant narrowed_ = Instant::min();
-  Duration wary_for_{};                    // After that, parts are paced and no burst is trusted.
+  std::vector<Flight> flights_;            // Oldest first.
+  double lost_share_ = 0;                  // Of the last parts whose fate a receipt has shown.
   Instant next_part_at_ = Instant::min();  // By their pace.
   Instant resume_at_ = kNever;             // While only the pace holds parts back.
   std::size_t unasked_ = 0;                // Parts since one asked for a receipt.

@@ -77,6 +77,7 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_cause(cause);
     echo.set_goal_digest(wire::goal_digest(goal));
     echo.set_send_from_us(0);
+    if (!frames.empty()) echo.set_frame(frames.back().id().number());
     echo.set_epoch(message.heartbeat().epoch());
     switchboard_.after(delay + heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
   }
