@@ -77,3 +77,6 @@ it, which is an open bug.
 
 In `radios` and `relays`, the struck robots can reach nobody for 20 s. In `thin-line` they can, so its wait and its 20% are misses: the relay overfills the line.
 The wait in `burst` was not looked into. The added robots there use no radio, so that only the pool is short.
+
+At commit 635ee7cb, with both, on seed 7303 for 25 s after 15: 9.84 m per server-second, a fresh share of 0.962, 0.20 jolts a metre, 2.0 stops in 100 m and a
+wait of 6.2 s. The worst sites had 0.949 and 0.29 jolts. With a thin line for 15 s, its site kept 55% of its metres and the others 99%, and the wait was 10.8 s.
