@@ -98,17 +98,6 @@ void FrameSender::send_goal(Instant now, RelayLink* primary) {
   if (primary->courier.busy()) carried_goal_ = digest;
 }
 
-// It fills a packet, as a frame's pieces do. The relay refuses it, but says that it has arrived.
-void FrameSender::send_stand_in(RelayLink& to) {
-  wire::Envelope message;
-  if (!to.stand_ins.empty()) to.stand_ins_arrived = 0;
-  if (to.stand_ins.size() == 2) to.stand_ins.erase(to.stand_ins.begin());
-  to.stand_ins.push_back(static_cast<std::uint64_t>(newest_frame_));
-  message.mutable_frame()->mutable_id()->set_number(to.stand_ins.back());
-  message.mutable_frame()->mutable_observation()->resize(wire::kMaxDatagramBytes);
-  to.channel.send(message);
-}
-
 bool FrameSender::has_room(Instant now, const RelayLink& relay) const {
   // One frame may follow the last parts of a goal image.
   if (relay.courier.busy() && (relay.courier.backed_up() || losses_.awaits_a_frame())) return false;

@@ -33,13 +33,10 @@ class FrameSender {
  public:
   explicit FrameSender(Pilot& pilot) : pilot_(pilot) {}
 
-  // Every frame that the Pilot has taken, sent or not.
-  void note_frame(FrameNumber number) { newest_frame_ = number; }
   // True if the frame was sent. Frames that are closer than `least_gap` count as one.
   bool offer(Instant now, RelayLink& primary, const CameraFrame& frame, Duration least_gap);
   // Sends the task's goal image, if the relay lacks it.
   void send_goal(Instant now, RelayLink* primary);
-  void send_stand_in(RelayLink& to);
 
   void on_attached(const RelayLink& primary);
   // Repeats the last frame, if the relay that was left may have missed it.
@@ -52,6 +49,7 @@ class FrameSender {
 
   // Heartbeats pass, and for some time nothing larger has.
   [[nodiscard]] bool loses_everything(Instant now) const { return losses_.loses_everything(now); }
+  [[nodiscard]] std::size_t last_bytes() const { return last_frame_.frame().observation().size(); }
 
  private:
   [[nodiscard]] bool has_room(Instant now, const RelayLink& relay) const;
@@ -61,7 +59,6 @@ class FrameSender {
   void send_last_frame(Instant now, RelayLink& to);
 
   Pilot& pilot_;
-  FrameNumber newest_frame_{};
   wire::Envelope last_frame_;
   Instant frame_sent_ = Instant::min();
   Instant sent_capture_ = Instant::min();

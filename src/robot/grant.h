@@ -28,6 +28,9 @@ class Grant {
   void on_attached() { unanswered_.clear(); }
   // A robot in mid-turn that has news offers its next frame unasked, which saves a round trip.
   void hasten();
+  [[nodiscard]] Instant unanswered_since() const {
+    return unanswered_.empty() ? kNever : unanswered_.front().at;
+  }
 
  private:
   struct Sent {

@@ -21,12 +21,14 @@ jitter_ms = 30
 
 std::vector<Motor>::iterator a_blend(Doctor& run) {
   auto& rows = run.robot().motors;
-  const auto before = std::ranges::adjacent_find(rows, [](const Motor& last, const Motor& row) {
-    return last.source == Source::kPlan && row.source == Source::kBrake &&
-           row.velocity.linear_um_s > std::max(last.velocity.linear_um_s - 70'000, 300'000);
-  });
-  if (before == rows.end()) throw std::runtime_error("no stop began with a blend");
-  return before + 1;
+  for (auto row = rows.begin() + 1; row + 1 < rows.end(); ++row) {
+    if (row[-1].source == Source::kPlan && row->source == Source::kBrake &&
+        row[1].source == Source::kBrake &&
+        row->velocity.linear_um_s > std::max(row[-1].velocity.linear_um_s - 70'000, 300'000)) {
+      return row;
+    }
+  }
+  throw std::runtime_error("no stop began with a blend");
 }
 
 Motor& a_renewal(Doctor& run) {

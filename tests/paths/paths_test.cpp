@@ -300,8 +300,7 @@ TEST_F(Paths, AndStaysAwayFromItUntilItPassesThemAll) {
   EXPECT_EQ(steering().name, first);
 }
 
-// The race times only heartbeats, and a robot that crawls is not too late.
-TEST_F(Paths, DISABLED_ARobotLeavesARelayThatItsFramesReachLate) {
+TEST_F(Paths, ARobotLeavesARelayThatItsFramesReachLate) {
   start({.frame_bytes = 3000, .model = 300ms});
   rig::ShapedLink bad(board_, {.holds_full_packets = 160ms});
   robots_[0].port.send_over(bad, steering().name);
@@ -468,7 +467,7 @@ TEST_F(Paths, AndTheTimeForWhichThatServerIdledDoesNotCountAgainstIt) {
 }
 
 // A relay with no robots makes no calls, so it goes on saying that its server is too late.
-TEST_F(Paths, DISABLED_RobotsReturnToAWideServerAfterItsSlowSpell) {
+TEST_F(Paths, RobotsReturnToAWideServerAfterItsSlowSpell) {
   start({.robots = 6, .model = 300ms, .slots = 24});
   const std::string first = steering().name;
   rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 2});

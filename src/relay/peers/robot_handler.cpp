@@ -21,6 +21,11 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
     echo(robot, true);
     return true;
   }
+  if (message.has_stand_in()) {
+    message.mutable_stand_in()->clear_filling();
+    robot.channel.send(message);
+    return true;
+  }
   if (message.has_order_news()) {
     parts_.marshal.on_news(now, robot, message.order_news());
     return true;
@@ -80,8 +85,8 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
   if (parts_.overload.turns_away(robot.name))
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
-  // A lower welcome would outrank even that the other relay's servers are too late.
-  if (dead_end_) echo.set_reach(std::min(echo.reach(), 1U));
+  echo.set_servers(static_cast<std::uint32_t>(parts_.pool.digest()) | 1);
+  echo.set_broken(parts_.pool.health.broken());
   if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
   echo.set_throttle_ms(parts_.overload.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));

@@ -16,8 +16,6 @@ class RobotHandler {
   void sweep(Instant now) { watch_.sweep(now, parts_.fleet); }
   // All at once, before the loss of its servers costs them their turns.
   void send_away_if_closed();
-  // Whether this relay's servers are all broken, while another relay's may not be.
-  void set_dead_end(bool dead_end) { dead_end_ = dead_end; }
 
  private:
   bool on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat);
@@ -26,7 +24,6 @@ class RobotHandler {
   Parts& parts_;
   Watch watch_;
   bool was_open_ = false;
-  bool dead_end_ = false;
 };
 
 }  // namespace leash::relay
