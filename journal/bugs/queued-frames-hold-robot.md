@@ -1,5 +1,7 @@
 # A robot crawls at a relay that its frames reach late
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing networks. On the path to one relay, best-effort packets waited 160 ms, and marked ones passed. The robot fell
 from 1.00 m/s to 0.01, and stayed beside a sound standby. A queue between that relay and the server does the same, and so does the
 [loss of about half of the full packets](trickle-of-parts-holds-robot.md). 0.3.0 has it too.
@@ -11,3 +13,5 @@ no plan could start.
 second, since a standby sees no frames and could not say the same. The race would have to time full packets, to both relays and to the servers.
 
 **Test.** `tests/known-bugs/suites/queued-frames-hold-robot.py`.
+
+**Fix, since the above was written.** The race of frames: see [Three reasons to move](../three-reasons.md). The test is `Paths.ARobotLeavesARelayThatItsFramesReachLate`.

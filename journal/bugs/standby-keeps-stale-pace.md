@@ -1,5 +1,7 @@
 # After a slow spell, robots stay with a relay that hears far fewer slots
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model reviewing the choice of relays. Two relays heard different servers, of 24 slots and of 2. The wide one's model was paused for
 1.5 s. The robots moved, and drove at 0.36 m/s for the 70 s that they were watched. 0.3.0 does the same after a slow spell of 1 s.
 
@@ -9,3 +11,5 @@ probe with, no other relay calls that server, and the verdict never ages.
 **Not fixed,** and no mend was tried. If the verdict aged, robots would now and then try a relay whose servers really are too slow.
 
 **Test.** `tests/known-bugs/suites/standby-keeps-stale-pace.py`.
+
+**Fix, since the above was written.** A robot that has to take turns stops believing that verdict 10 to 15 s after it left: see [Three reasons to move](../three-reasons.md). The test is `Paths.RobotsReturnToAWideServerAfterItsSlowSpell`.
