@@ -22,7 +22,8 @@ constexpr Duration kBothLostAfter = 600ms;
 Instant FrameRace::next_round(bool suspected) const {
   const bool mends = is_barred() && passes_owed_ < kPassesToReturn;
   const bool answered = rounds_.empty() || rounds_.back().other_echo != kNever;
-  if (answered && (mends || in_doubt())) return last_round_ + kRunPeriod;
+  if (answered && (mends || (primary_losses_ > 0 && !primary_has_lost())))
+    return last_round_ + kRunPeriod;
   // A round that the primary still has not answered by then is the first of a run.
   if (answered && !rounds_.empty() && !is_barred() && !primary_has_lost()) {
     return rounds_.back().other_echo + kFirstLossAfter;
@@ -46,13 +47,16 @@ void FrameRace::judge(Instant now, Duration margin, Duration further) {
     const auto [sent, primary, other] = round;
     if (other < std::min(primary, now) - margin) {
       primary_losses_ = std::min(primary_losses_ + 1, kLossesToLeave);
+      lost_last_ = true;
     } else if (primary < std::min(other, now) - margin - further ||
                (std::min(primary, other) == kNever && now - sent > kBothLostAfter)) {
       primary_losses_ = 0;
+      lost_last_ = false;
       if (is_barred()) bar();
       return true;
     } else if (std::max(primary, other) != kNever) {
       primary_losses_ = std::max(primary_losses_ - kLossUndoneByATie, 0.0);
+      lost_last_ = false;
     } else {
       return false;
     }
@@ -66,6 +70,7 @@ void FrameRace::bar() { passes_owed_ = kPassesToReturn; }
 void FrameRace::start_afresh() {
   rounds_.clear();
   primary_losses_ = 0;
+  lost_last_ = false;
 }
 
 bool FrameRace::primary_has_lost() const { return primary_losses_ >= kLossesToLeave; }

@@ -28,13 +28,15 @@ class FrameRace {
   void start_afresh();
 
   [[nodiscard]] bool primary_has_lost() const;
-  [[nodiscard]] bool in_doubt() const { return primary_losses_ > 0 && !primary_has_lost(); }
+  // The primary has lost the last round.
+  [[nodiscard]] bool in_doubt() const { return lost_last_ && !primary_has_lost(); }
   [[nodiscard]] bool is_barred() const { return passes_owed_ > 0; }
 
  private:
   std::vector<Race::Round> rounds_;  // Not yet judged.
   Instant last_round_ = Instant::min();
   double primary_losses_ = 0;
+  bool lost_last_ = false;
   int passes_owed_ = 0;
 };
 
