@@ -1,5 +1,7 @@
 # A relay with far too many robots
 
+Area: relay. Status: current.
+
 ## The problem
 
 With 4,000 robots and 2,000 servers on one relay (`relay_load --robots 4000`), echoes took 0.3 s and
@@ -90,3 +92,49 @@ Tried and dropped:
   trouble if that comes back.
 - **Throttling robots in their turn from 70% on.** It slowed failover on a relay that was coping.
 - **A throttle that falls slowly, in place of one that holds.** No difference showed, and it slows failover for up to 37 s.
+
+## The collapse was prediction
+
+With 400 batching robots and 7 busy loops on its core, a relay kept 3 to 15 robots on a plan. `perf` put over 70% of its time in predicting cruises. A late
+relay reads each frame late, so each robot's uplink seems to have changed, and that alone voids its prospect. Each new prospect makes the relay later.
+An earlier prototype only made prospects last longer, which helped a relay with too many robots, and hardly one on a shared core.
+
+| change | what it gave |
+| --- | --- |
+| Like robots share their cruises for 300 ms, and each turn of the loop pays for 40 | 90 to 179 robots on a plan, in two runs. Servers' own timing of calls had not been enough: 3. |
+| The fill stands still while turns are shed | It had climbed to 1.3 on the slots that shedding left idle, and undone the shedding. |
+| The throttle grows past 600 ms as far as turns are cut | 100 robots on a relay that is 100 times slower drove 48 m in place of 16, with a limit of 1.5 s. The limit is 1.3 s, since status calls a robot silent after 2. |
+| The simulator charges 15 µs for a cruise, and 0.6 µs for each robot in each plan of the turns | These are rough, from profiles. |
+
+`cluster/overload` now has the whole rule: throttle first, and then cut turns and idle nodes' messages in one proportion. Splitting the site and sending robots
+elsewhere still follow from its two numbers. Neither was tried without.
+
+### Shedding by how long frames wait
+
+A relay can be 100% busy with short queues, since it then wakes less often. So the wait of frames, from the kernel's stamp on, seemed the better signal.
+[It was built](paths/overload-by-wait.patch), and won too little for its hooks in the socket and the simulator:
+
+| | by busy share | by a wait of 15 to 25 ms |
+| --- | --- | --- |
+| simulated metres, 350 ms model, relay 30, 60 and 100 times slower | 189, 92, 16 | 185, 100, 18 to 23 |
+| the same with batches | 1,442, 411, 137 | 1,173 to 1,372, 441, 150 |
+| robots on a plan, with 7 busy loops | 90 to 179 | 136 to 178 |
+| of 1,200 with 240 kB frames | 133 to 140 | 63 to 128 |
+
+## Fewer messages
+
+- A relay with over 50 lenders asks the busy ones for an offer only every 2 ms times their number, up to 400 ms. On `failover.toml` that changed neither
+  the metres (6,819 and 6,822) nor the lapses.
+- A plan goes twice only on a link that has lately lost packets.
+- The search for denser strides starts where it last ended. It fell from 18% of a relay's time to 6%, with 1,500 robots that all drive.
+
+The processor time of the first two was not measured apart from the fewer heartbeats that came with them. What is left is flat: at 2,500 robots,
+OpenSSL takes 32%, the kernel 18% and copying 5%, and no function of Leash's takes 2%. Forwarding a 24 kB frame takes at least 45 µs, so 3,550 a second
+need 16% of a core. The relay is 4 times that, at 66%.
+
+## Against 0.4.0
+
+`relay_load --program` ran each relay in turn under today's robots and servers, for 4 s after 14. The machine was very busy, and the load had four cores.
+Each cell is the share of a core and the robots on a plan, for each run.
+
+@REAL@

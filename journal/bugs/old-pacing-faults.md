@@ -1,5 +1,7 @@
 # Older reports of robots that starved
 
+Area: pacing. Status: open.
+
 **Found by** earlier measurements, whose entries left them open. Each was tried again in the simulator.
 
 | report | tried | result |
@@ -7,7 +9,7 @@
 | A wide server whose calls are often late is [taken for a queue](../counting.md#cliffs-that-the-sites-did-not-draw): 0.2 of the metres | One server of 24 slots against 24 of one, on three late models | **Open**, at 0.7 to 0.97 in the mean and 0.5 at worst. It was not traced again. `tests/known-bugs/relay/often-late-server-looks-narrow.py` |
 | A 5 fps camera in step, on four slots | Eight robots, against the same out of step | 0.8 of the metres. Their frames come at once, and four slots cannot take them all. Nothing was changed. |
 | A model that runs few of its slots | 4 of 16, over 24 seeds | **Open**: [0.87 in the mean, and half at worst](slow-spell-narrows-server.md). `tests/known-bugs/relay/narrow-model-keeps-too-many-slots.py` |
-| Fleets [collapse](../overload.md#a-relay-that-is-short-of-processor-time) when short of processor time | 100 robots on one relay that is 1, 30, 100 and 300 times slower | **Open**: 188, 160, 14 and 0 m. No mend was tried. `tests/known-bugs/relay/overloaded-relay-collapses.py` |
+| Fleets [collapse](../overload.md#a-relay-that-is-short-of-processor-time) when short of processor time | 100 robots on one relay that is 1, 30, 100 and 300 times slower | It drove 188, 160, 14 and 0 m. [**Mended**](../overload.md#the-collapse-was-prediction) at 100 times; 300 was not tried again. `Overload.ARelayThatIsFarTooSlowStillDrivesItsShare` |
 | About one drawn fleet in a hundred recovered in 2 to 7 s | 1,000 new seeds of the search, and a run of the outside check | Five of those fleets failed, and [each was traced](drawn-fleets-recover-slowly.md). The old seeds now draw other fleets. |
 | One of 200 real robots on `wifi-mixed` had no turn in 40 s | That fleet from a cold start, on three seeds | Not reproduced: the longest wait was 19 s. Not tried with real processes. |
 | Among 10,000 real robots, some waited 100 s for a first turn | `scale-10000` at a twenty-fifth of its size, from a cold start, on three seeds | Not reproduced: 22 s. The full size, with its many cells, was not tried. |

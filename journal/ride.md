@@ -1,0 +1,45 @@
+# A smooth ride on a pool that is a little short
+
+Area: pacing. Status: current.
+
+## The problem
+
+Each turn booked the stride with the most metres for its calls, and that stride often leaves a gap after each lease. On a pool that was a tenth short,
+all robots fitted at that stride. Nobody stood, and everybody was jolted once or twice a metre.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Count a jolt as 60% of a call's gain, in place of 11% | An earlier prototype took jolts from 1.14 to 0.21 a metre, for 2% of the metres. It also lowers the predicted speed of robots that cannot be smooth, by which crawls and turns are judged. |
+| **Drop the strides before the first smooth one** | 0.25 jolts for 2%, on that scenario. The predictions stay true. |
+| Smooth from 98.5% of the top speed, in place of 97% | At 60 ms, 0.35 jolts against 0.41, for 1% of the metres. |
+| **Predict with 8 ms to spare** | 0.19 against 0.41, for no metres. |
+| Book less when frames wait | 0.39 against 0.41, for 2%. |
+| Predict with the measured long wait for a slot | 7 GPUs at 30 ms: 0.34 to 0.65 against 0.38, for 9 to 13%. |
+
+## The default
+
+A smooth ride is cheap only while few robots must stand for it. Always on, it cost `empty`, `batching` and `uneven` 9 to 13% in the prototype. So `auto` is smooth
+from when a tier could carry 80% of its robots that way, until that falls under 75%. Seed 1 for 20 s, as metres, jolts a metre and stops in 100 m:
+
+| | `furthest` | `auto` |
+| --- | --- | --- |
+| 100 robots on 7 GPUs, on a LAN | 1,975, 0.35, 0.1 | 1,974, 0.26, 0.6 |
+| on 6 | 1,830, 1.82, 1.6 | 1,676, 0.43, 6.2 |
+| on 5, which is too few | 1,619, 2.86, 5.5 | 1,576, 2.87, 6.9 |
+| the region's tenth | 11,884, 0.73, 2.7 | 11,920, 0.20, 2.2 |
+| `batching`, which is far short | 4,209, 2.92, 21.5 | 4,312, 2.96, 19.3 |
+
+On 6 GPUs, each added stop saves about 30 jolts. The longest wait there grows from 2.1 to 5.1 s, and on the tenth from 3.8 to 6.1.
+
+Full runs, on seeds 7101 and 7102, which nothing was tuned on:
+
+@FULL@
+
+## What went wrong
+
+- **A failover looked like an ample pool,** since the slots' first few robots could all be smooth. The rest were then put in line. The share now rises slowly, and falls at once.
+- **A 350 ms model passed for smooth** at 97% of its speed, which at seven calls a second allows two jolts. The allowed loss now shrinks with the time between calls.
+- **An erratic server's slots counted,** so sound servers booked denser strides and spilled onto it. That cost 11%.
+- **A relay short of processor time** drove a third less far when smooth, since each frame is its cost. It now goes for metres for 30 s after it sheds.
