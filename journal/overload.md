@@ -104,6 +104,7 @@ An earlier prototype only made prospects last longer, which helped a relay with 
 | Like robots share their cruises for 300 ms, and each turn of the loop pays for 40 | 90 to 179 robots on a plan, in two runs. Servers' own timing of calls had not been enough: 3. |
 | The fill stands still while turns are shed | It had climbed to 1.3 on the slots that shedding left idle, and undone the shedding. |
 | The throttle grows past 600 ms as far as turns are cut | 100 robots on a relay that is 100 times slower drove 48 m in place of 16, with a limit of 1.5 s. The limit is 1.3 s, since status calls a robot silent after 2. |
+| Turns are planned less often in the same proportion, down to five times a second | Planning less often took that relay from 44 m to 53. |
 | The simulator charges 15 µs for a cruise, and 0.6 µs for each robot in each plan of the turns | These are rough, from profiles. |
 
 `cluster/overload` now has the whole rule: throttle first, and then cut turns and idle nodes' messages in one proportion. Splitting the site and sending robots
@@ -125,7 +126,8 @@ A relay can be 100% busy with short queues, since it then wakes less often. So t
 
 - A relay with over 50 lenders asks the busy ones for an offer only every 2 ms times their number, up to 400 ms. On `failover.toml` that changed neither
   the metres (6,819 and 6,822) nor the lapses.
-- A plan goes twice only on a link that has lately lost packets.
+- A plan goes twice only on a link that has lately lost packets, or whose round trip is over 10 ms. Going by loss alone cost `strict-board` 6% of its metres
+  (459 against 486). The second rule brought it back to 481, probably since the quicker of two copies often gains a tick.
 - The search for denser strides starts where it last ended. It fell from 18% of a relay's time to 6%, with 1,500 robots that all drive.
 
 The processor time of the first two was not measured apart from the fewer heartbeats that came with them. What is left is flat: at 2,500 robots,
@@ -137,4 +139,16 @@ need 16% of a core. The relay is 4 times that, at 66%.
 `relay_load --program` ran each relay in turn under today's robots and servers, for 4 s after 14. The machine was very busy, and the load had four cores.
 Each cell is the share of a core and the robots on a plan, for each run.
 
-@REAL@
+| load | 0.4.0 | now |
+| --- | --- | --- |
+| 2,500 robots at expiry 500, where 400 is keeping up | 60%, 169; 63%, 261 | 54%, 280; 61%, 338 |
+| 1,500 at expiry 1,500 | 72%, 1,465; 59%, 1,027 | 49%, 1,485; 60%, 1,433 |
+| 1,500 that batch | 67%, 37; one run gave no figures | 60%, 918; 62%, 1,402 |
+| 4,500 that batch | 68%, 1 | 64%, 808 |
+| 400 that batch, with 7 busy loops | 12%, 7; 12%, 2 | 12%, 155; 12%, 175 |
+| 600 with 240 kB frames | 65%, 42 | 58%, 64 |
+| 1,200 with 240 kB frames | 62%, 18 | 64%, 43 |
+
+No relay got much over two thirds of its core in those runs, and each p99 was over 11 ms. Single runs in quieter moments gave 380 of 2,500 robots at 66 to 71%
+(p99 14 to 49 ms), 1,491 of 1,500 at 51% (6 ms), and 1,421 of 1,500 that batch at 68% (6 ms). So at three times its limit a relay keeps 57% of its best, where
+the aim was 80%. These runs came before the planning of turns was slowed along with the turns.

@@ -35,7 +35,16 @@ On 6 GPUs, each added stop saves about 30 jolts. The longest wait there grows fr
 
 Full runs, on seeds 7101 and 7102, which nothing was tuned on:
 
-@FULL@
+| scenario | ride | metres | jolts a metre | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `a-gpus-08` | `auto`; `furthest` | 4,411; 4,421 | 0.13; 0.15 | 0.3; 0.1 | 3.3; 3.4 |
+| `b-rtt-030` | `auto`; `furthest` | 4,394; 4,391 | 0.19; 0.32 | 0.6; 0.5 | 3.4; 3.3 |
+| the same, with one server for the 8 GPUs | `auto` | 4,385 | 0.25 | 0.7 | 3.8 |
+| with jitter, on seed 7101 | `auto` | 4,385 | 0.20 | 0.7 | 4.3 |
+| with loss too, likewise | `auto` | 4,367 | 0.26 | 1.3 | 3.4 |
+| `b-rtt-060` | `auto`; `furthest` | 3,722; 4,093 | 0.36; 1.91 | 6.2; 1.8 | 5.6; 3.9 |
+
+That is 99% of [the smooth roofline](far-slots.md#the-roofline) at 30 ms, and 93% at 60 ms. The aim there was 3,850 m.
 
 ## What went wrong
 

@@ -52,7 +52,7 @@ TEST_F(CruiseTest, PredictionsRunOutUntilLaterTurnsAndUrgentOnesLast) {
   }
   EXPECT_FALSE(predictor.can_afford(false));
   EXPECT_TRUE(predictor.can_afford(true));
-  predictor.refill(1);
+  predictor.refill();
   EXPECT_TRUE(predictor.can_afford(false));
 }
 

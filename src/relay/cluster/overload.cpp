@@ -21,6 +21,9 @@ constexpr Duration kThrottleFall = 50ms;
 constexpr Duration kWaryFor = 10s;
 // Robots in their turn send most heartbeats. Under overload a slower failover is the lesser loss.
 constexpr double kThrottleInTurn = 1.0 / 3;
+// The relay's own routine work takes one part in so many of the throttle.
+constexpr int kOwnThrottleIn = 20;
+constexpr Duration kLongestOwnPeriod = 200ms;
 
 }  // namespace
 
@@ -37,15 +40,24 @@ void Overload::on_load(Instant now, double busy_share) {
     shed_at_ = now;
     usable_ = std::max(0.1, usable_ * 0.9);
   } else if (busy_share < kRecovered) {
-    usable_ = std::min(1.0, usable_ + 0.01 + (kRecovered - busy_share) / 8);
+    usable_ =
+        std::min(1.0, usable_ + 0.01 + (kRecovered - busy_share) * std::min(0.25, usable_ / 2));
   }
 }
 
 // Links that all got the same would stay as bunched as they were within their shorter period.
 Duration Overload::throttle_for(LinkId link, bool in_turn) const {
   if (throttle_ == 0s || (in_turn && !shed_at_)) return 0s;
-  return from_seconds(to_seconds(throttle_) * (in_turn ? kThrottleInTurn : 1) *
-                      Random(static_cast<std::uint64_t>(link)).uniform(0.7, 1));
+  const double all_s = to_seconds(throttle_);
+  const double less_s = std::min(all_s, kHarmlessThrottleS) *
+                        (1 - Random(static_cast<std::uint64_t>(link)).uniform(0.7, 1));
+  return from_seconds((all_s - less_s) * (in_turn ? kThrottleInTurn : 1));
+}
+
+Duration Overload::stretch(Duration usual) const {
+  if (throttle_ == 0s) return usual;
+  return std::min(from_seconds(to_seconds(usual + throttle_ / kOwnThrottleIn) / usable_),
+                  kLongestOwnPeriod);
 }
 
 bool Overload::turns_away(const std::string& robot) const {

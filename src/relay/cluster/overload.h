@@ -18,6 +18,8 @@ class Overload {
   // The most time that it asks for, beyond the usual, between one node's heartbeats or offers.
   [[nodiscard]] Duration throttle() const { return throttle_; }
   [[nodiscard]] Duration throttle_for(LinkId link, bool in_turn = false) const;
+  // The period that the relay can afford for routine work of its own.
+  [[nodiscard]] Duration stretch(Duration usual) const;
   // A light throttle has not been enough, so the site should use more of its relays.
   [[nodiscard]] bool strained() const { return strained_; }
   // The share of its turns that the relay can keep up with.

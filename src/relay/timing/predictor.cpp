@@ -43,8 +43,6 @@ const Cruises& Predictor::predict(Instant now, const RobotTiming& robot, const S
   return entry->second;
 }
 
-void Predictor::refill(double share) {
-  budget_ = std::min(kMostSaved, budget_ + share * kCruisesEachTurn);
-}
+void Predictor::refill() { budget_ = std::min(kMostSaved, budget_ + kCruisesEachTurn); }
 
 }  // namespace leash::relay
