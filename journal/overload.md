@@ -110,6 +110,10 @@ An earlier prototype only made prospects last longer, which helped a relay with 
 `cluster/overload` now has the whole rule: throttle first, and then cut turns and idle nodes' messages in one proportion. Splitting the site and sending robots
 elsewhere still follow from its two numbers. Neither was tried without.
 
+As built, the relay that is 100 times slower drives 43 m, over nine seeds. That is 0.23 of the one that is 30 times slower, and was 0.09. A batching fleet
+gained nothing in the simulator, which now charges for more: 1,259 and 508 m at 30 and 60 times, against 1,274 and 514. Letting turns return half as fast gave it
+up to a seventh more, but left a robot standing for over a second after a short overload. A return that grows with the square of the spare time gained nothing.
+
 ### Shedding by how long frames wait
 
 A relay can be 100% busy with short queues, since it then wakes less often. So the wait of frames, from the kernel's stamp on, seemed the better signal.
