@@ -155,4 +155,5 @@ Each cell is the share of a core and the robots on a plan, for each run.
 
 No relay got much over two thirds of its core in those runs, and each p99 was over 11 ms. Single runs in quieter moments gave 380 of 2,500 robots at 66 to 71%
 (p99 14 to 49 ms), 1,491 of 1,500 at 51% (6 ms), and 1,421 of 1,500 that batch at 68% (6 ms). So at three times its limit a relay keeps 57% of its best, where
-the aim was 80%. These runs came before the planning of turns was slowed along with the turns.
+the aim was 80%. These runs came before the planning of turns was slowed along with the turns. One run of each load after that gave 388 of 2,500 at 56% (p99 8 ms),
+1,043 of 1,500 that batch, 1,066 of 4,500 (75% of the best), 146 with busy loops, and 91 of 600 and 85 of 1,200 with large frames.
