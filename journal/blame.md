@@ -1,5 +1,7 @@
 # Whose fault a failed call is, and when that is forgotten
 
+Area: blame. Status: replaced by [one-breaker.md](one-breaker.md).
+
 ## The problems
 
 On 0.2.0 a pinned version that passed its warm-up and then failed kept robots standing beside a healthy

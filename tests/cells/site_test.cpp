@@ -61,7 +61,7 @@ TEST(Cells, DISABLED_ATakeoverOnAJitteryRadioLeavesNoRobotWithoutALeaseForLong) 
   EXPECT_LT(run.report.failovers.at(0).without_lease.max(), 600ms);
 }
 
-TEST(Cells, DISABLED_ARobotThatKeepsRestartingWaitsNoLongerThanTheRest) {
+TEST(Cells, ARobotThatKeepsRestartingWaitsNoLongerThanTheRest) {
   for (int seed = 1; seed <= 8; ++seed) {
     const Simulated run(fmt::format(R"(
       seed = {}

@@ -67,5 +67,18 @@ TEST(Waits, CountOnThroughARobotsRestarts) {
   EXPECT_LT(run.report.wait_max_s, 25);
 }
 
+TEST(Parks, BetweenShortTripsBringNoExtraShare) {
+  const Simulated run(R"(
+    relays.count = 1
+    duration_s = 200
+    robots = [{name = "brief", count = 6, frame_kb = 1, trip_m = [1.8], dwell_s = [2], bend_deg = 0},
+              {count = 6, frame_kb = 1, trip_m = [400]}]
+    servers = {count = 2, slots = 4, median_ms = 330, sigma = 0.03, tail_share = 0})");
+  const auto share = [&](const char* name) {
+    return run.report.groups.at(name).server_s / run.report.groups.at(name).wanting_s;
+  };
+  EXPECT_GT(share("pickers"), 0.85 * share("brief"));
+}
+
 }  // namespace
 }  // namespace leash::sim

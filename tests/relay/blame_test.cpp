@@ -249,20 +249,21 @@ TEST_F(Blame, ATrialThatGotNoSlotIsMadeUp) {
   board_.run_for(40s);
   trials = 0;
   EXPECT_GT(fresh_share(300s, 1), 0.1);
-  EXPECT_NEAR(trials, 20, 1);
+  EXPECT_GE(trials, 19);
+  EXPECT_LE(trials, 0.03 * 300 / 0.38 + 1) << "the budget";
 }
 
 TEST_F(Blame, ARobotThatOnlyABrokenServerFailedIsBackInLineOnceThatIsMended) {
   add_servers(1, "v1", 1);
   const auto is_first = [&] { return servers_[0].last_seen.instruction() == "first"; };
   servers_[0].output = [&](std::uint64_t) { return plan_of("v1", is_first() ? 9 : 1); };
-  add_robots(4);
+  add_robots(1, {"v1", ""});
+  add_robots(3);
   robots_[0].pilot().set_instruction(board_.now(), "first");
   board_.run_for(30s);
-  // Its next trial is then 15 s off.
   ASSERT_TRUE(board_.run_until(is_first, 20s));
   board_.run_for(1s);
-  add_servers(1, "v1", 1);
+  add_servers(1, "v2", 1);
   servers_[0].output = [](std::uint64_t) { return plan_of("v1", 9); };
   board_.run_for(6s);
   ASSERT_EQ(view_of("r0").cause, wire::OVER_LIMITS);
@@ -317,8 +318,7 @@ TEST_F(Blame, ARobotSomeOfWhoseCallsHangLeavesTheRestTheirSlotsUntilItIsMended) 
   EXPECT_GT(fresh_share(20s), 0.97);
 }
 
-// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
-TEST_F(Blame, DISABLED_ARobotSomeOfWhoseCallsHangCostsTheOtherNothingOnThreeSlots) {
+TEST_F(Blame, ARobotSomeOfWhoseCallsHangCostsTheOtherNothingOnThreeSlots) {
   add_servers(3, "v1", 1);
   Random random(1);
   for (rig::TestServer& host : servers_) {

@@ -49,7 +49,7 @@ class PoolTest : public ByHand {
 };
 
 TEST_F(PoolTest, ServersThatProveLargerBatchesTogetherKeepTheirTierAndTheirRecords) {
-  server(1).record.add_failure(0.5, true, false);
+  server(1).breaker.add_failure(now_, wire::MODEL_FAILS, 0.1);
   for (int rows = 2; rows <= 16; rows *= 2) {
     offer_rows(rows, rows / 2, 500ms);
     offer_rows(rows, rows, 200ms);
@@ -57,7 +57,7 @@ TEST_F(PoolTest, ServersThatProveLargerBatchesTogetherKeepTheirTierAndTheirRecor
     EXPECT_EQ(pool_.tiers().front().id, tier_);
     EXPECT_EQ(pool_.tiers().front().most_rows(), rows);
   }
-  EXPECT_TRUE(server(1).record.last_was_wrong());
+  EXPECT_TRUE(server(1).breaker.was_wrong());
 }
 
 TEST_F(PoolTest, AServerThatTakesFewerRowsHoldsNoOtherBackAndIsNeverGivenMore) {
@@ -71,7 +71,7 @@ TEST_F(PoolTest, AServerThatTakesFewerRowsHoldsNoOtherBackAndIsNeverGivenMore) {
 TEST_F(PoolTest, AServerThatCutsItsSlotsIsNotBlamedForTheCallsThatQueued) {
   offer_slots(8);
   end_calls(8, Outcome::kGivenUp);
-  while (!server(1).record.suspect()) server(1).record.add_failure(0, false, false);
+  server(1).breaker.add_failure(now_, wire::TOO_LATE, 1);
   offer_slots(8);
   ASSERT_EQ(server(1).tier, nullptr);
   offer_slots(1);
@@ -89,9 +89,51 @@ TEST_F(PoolTest, ARecallExcusesOnlyACallThatEndedInTime) {
     pool_.health.judge(now_, server(1), {.sent = now_ - 50ms, .useless = now_ + 150ms},
                        Outcome::kRecalled, true);
   }
-  EXPECT_FALSE(server(1).record.failing());
-  end_calls(3, Outcome::kRecalled);
-  EXPECT_TRUE(server(1).record.failing());
+  EXPECT_EQ(server(1).breaker.failures(), 0);
+  end_calls(1, Outcome::kRecalled);
+  EXPECT_EQ(server(1).breaker.failures(), 1);
+}
+
+TEST_F(PoolTest, HalfOfThePoolIsNotGivenUpAsLightlyAsOneServerOfMany) {
+  offer_slots(1);
+  end_calls(2, Outcome::kFailed);
+  EXPECT_NE(server(1).tier, nullptr);
+  end_calls(1, Outcome::kFailed);
+  EXPECT_EQ(health_of(now_, server(1)), ServerHealth::kWrong) << "but operators are told";
+  end_calls(12, Outcome::kInTime);
+  add_tier(100ms, 8);
+  offer_slots(1);
+  end_calls(2, Outcome::kFailed);
+  EXPECT_EQ(server(1).tier, nullptr);
+}
+
+TEST_F(PoolTest, OnlyAServerThatWasOfUseCanComeOutOfASlowSpell) {
+  const auto ends_a_spell = [&](int misses) {
+    while (misses-- > 0) server(1).breaker.add_failure(now_, wire::TOO_LATE, 0.5);
+    now_ += 1ms;
+    end_calls(1, Outcome::kInTime);
+    return pool_.health.recovered() == now_;
+  };
+  EXPECT_FALSE(ends_a_spell(9));
+  EXPECT_FALSE(ends_a_spell(9)) << "lucky calls prove nothing";
+  end_calls(1, Outcome::kInTime);
+  EXPECT_FALSE(ends_a_spell(3));
+  EXPECT_TRUE(ends_a_spell(9));
+}
+
+TEST_F(PoolTest, RetriesOnAShortTierTakeThreeInAHundredAndGoToEachInTurn) {
+  Tier& tier = *pool_.tier(tier_);
+  tier.is_short = true;
+  std::vector<Instant> tried(40, Instant::min());
+  std::vector<int> trials(40);
+  for (int step = 0; step < 40'000; ++step, now_ += 25ms) {
+    pool_.retries.earn(25ms, 1);
+    if (!pool_.retries.allows(now_, tier, tried[step % 40])) continue;
+    pool_.retries.spend(tier);
+    tried[step % 40] = now_;
+    ++trials[step % 40];
+  }
+  for (const int each : trials) EXPECT_NEAR(each, 0.03 * 1000 / 0.1 / 40, 1.6);
 }
 
 TEST_F(PoolTest, CuttingItsSlotsExcusesNoWrongAnswers) {

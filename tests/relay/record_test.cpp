@@ -18,14 +18,6 @@ class RecordTest : public testing::Test {
   bool answer(double time_s) { return record_.add_time(time_s, false, kSpread); }
   [[nodiscard]] double pace_s() const { return std::exp(record_.pace(kSpread).log_s); }
 
-  int failures_until_suspect(double chance, bool needed) {
-    Record record;
-    int failures = 0;
-    for (; failures < 100 && !record.suspect(); ++failures)
-      record.add_failure(chance, false, needed);
-    return failures;
-  }
-
   Record record_;
 };
 
@@ -73,50 +65,10 @@ TEST_F(RecordTest, AReportOfANewPaceDropsWhatWasMeasured) {
   EXPECT_NEAR(pace_s(), 0.9, 1e-9);
 }
 
-TEST_F(RecordTest, IsSuspectOnceChanceCannotExplainItsFailures) {
-  EXPECT_EQ(failures_until_suspect(0, false), 2);
-  EXPECT_EQ(failures_until_suspect(0.05, false), 2);
-  EXPECT_EQ(failures_until_suspect(0.5, false), 8);
-  EXPECT_EQ(failures_until_suspect(1, false), 100);
-  EXPECT_EQ(failures_until_suspect(0.05, true), 5) << "needed";
-}
-
-TEST_F(RecordTest, OneSuccessEndsSuspicionButOneFailureRenewsIt) {
-  for (int call = 0; call < 50; ++call) record_.add_failure(0.05, true, false);
-  EXPECT_TRUE(record_.last_was_wrong());
-  record_.add_success();
-  EXPECT_FALSE(record_.failing());
-  record_.add_failure(0.05, false, false);
-  EXPECT_TRUE(record_.suspect());
-  record_.acquit();
-  EXPECT_FALSE(record_.suspect());
-}
-
-TEST_F(RecordTest, OnlyAServerThatWasOfUseCanComeOutOfASlowSpell) {
-  const auto ends_a_spell = [&](int misses) {
-    while (misses-- > 0) record_.add_failure(0.05, false, false);
-    return record_.add_success();
-  };
-  record_.on_report(0.49, 64);
-  EXPECT_FALSE(ends_a_spell(9));
-  EXPECT_FALSE(ends_a_spell(9)) << "lucky calls prove nothing";
-  record_.add_success();
-  EXPECT_TRUE(record_.promising());
-  EXPECT_FALSE(ends_a_spell(3));
-  EXPECT_TRUE(ends_a_spell(9));
-}
-
-TEST_F(RecordTest, AReportOfAFasterPaceEndsSuspicion) {
-  record_.on_report(0.49, 64);
-  for (int call = 0; call < 9; ++call) record_.add_failure(0.05, false, false);
-  record_.on_report(0.35, 6);
-  EXPECT_FALSE(record_.failing());
-}
-
-TEST_F(RecordTest, FailuresThatWereExpectedStillShowToOperators) {
-  for (int call = 0; call < 3; ++call) record_.add_failure(1, false, false);
-  EXPECT_FALSE(record_.suspect());
-  EXPECT_TRUE(record_.failing());
+TEST_F(RecordTest, OnlyAReportOfAFasterPaceIsNewsOfAMend) {
+  record_.on_report(0.35, 64);
+  EXPECT_FALSE(record_.on_report(0.49, 64));
+  EXPECT_TRUE(record_.on_report(0.35, 6));
 }
 
 }  // namespace

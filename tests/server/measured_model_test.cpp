@@ -245,6 +245,21 @@ TEST(SlotLimit, ABurstOnAParallelModelIsNoBatcher) {
   }
 }
 
+// The model runs for only the first 20 ms of each 100, so calls that finish in between end
+// together.
+TEST(SlotLimit, AQuotaOfProcessorTimeIsNoBatcher) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Random random(seed);
+    SlotLimit limit(16);
+    for (Duration began{}; began < 30s; began += from_seconds(random.uniform(0, 0.06))) {
+      const Duration done = began + 250ms;
+      const Duration ended = done % 100ms < 20ms ? done : done - done % 100ms + 100ms;
+      limit.add({Instant(ended), ended - began, 1, 8 + static_cast<int>(random() % 4)});
+      ASSERT_GE(limit.slots(), 11) << seed;
+    }
+  }
+}
+
 TEST(SlotLimit, OneStallOfTheHostIsNoBatcher) {
   SlotLimit limit(32);
   for (int call = 0; call < 32; ++call) limit.add({Instant(1s), 900ms - call * 3ms, 1, 32});

@@ -29,7 +29,7 @@ class Judge {
   void on_overdue(Instant now, ServerLink& server, const Job& job);
 
  private:
-  void forgive(const ServerLink& server);
+  void spread_news(Instant now, const ServerLink& server, const RobotLink& answered);
   void succeed(Instant now, const ServerLink& server, RobotLink& robot, double plan_s);
 
   Fleet& fleet_;

@@ -21,6 +21,8 @@ constexpr double kMostSkipped = 0.5;
 constexpr double kMostForfeit = 4;
 // Debts fade. Otherwise a small error in what turns are thought to cost would add up.
 constexpr double kDebtLastsS = 300;
+constexpr Duration kCoastsFor = 1s;  // After its turn.
+constexpr Duration kUsageLasts = 30s;
 
 }  // namespace
 
@@ -41,8 +43,10 @@ void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
     const Duration kept = std::exchange(parked_after_, {});
     if (same_boot && instruction_ == 0 && owed_m_ <= before_m) {
       parked_after_ = now - std::min(now, waiting_since_);
+      began_trip_ &= parked_after_ < kCoastsFor;
     }
-    owed_m_ = 0;
+    // A restart may come before its last plans have driven the metre that they were counted for.
+    owed_m_ = restarted_ ? std::max(0.0, owed_m_ - before_m) : 0;
     was_under_way_ = false;
     // Otherwise a robot that restarts often would never be due for a turn.
     if (restarted_) return;
@@ -60,7 +64,9 @@ void Account::take_over(Instant now, const wire::Ticket& ticket) {
   owed_m_ = std::min(ticket.owed_mm() / 1e3, advanced_m_ + 2 * kMetre);
   const double debt = std::clamp(ticket.debt_milliturns() / 1e3, -kMostCredit, kMostDebt);
   debt_ = debt_ > 0 ? std::max(debt_, debt) : debt;
-  waiting_since_ = std::max(ended_, now - std::chrono::milliseconds(ticket.waiting_ms()));
+  // A turn that a restart cut short has left it its place.
+  const Instant earliest = restarted_ ? std::min(ended_, waiting_since_) : ended_;
+  waiting_since_ = std::max(earliest, now - std::chrono::milliseconds(ticket.waiting_ms()));
 }
 
 void Account::describe(Instant now, wire::Ticket& ticket) const {
@@ -69,7 +75,24 @@ void Account::describe(Instant now, wire::Ticket& ticket) const {
   ticket.set_waiting_ms(std::min<Duration>(now - std::min(now, waiting_since_), 24h) / 1ms);
 }
 
+void Account::charge(Duration elapsed, const Usage& calls) {
+  const double part = to_seconds(elapsed) / to_seconds(kUsageLasts);
+  for (const auto kind : {&Usage::slots, &Usage::overdue, &Usage::again}) {
+    const double mean = std::lerp(usage_.*kind, calls.*kind, part);
+    usage_.*kind = mean < 1e-6 ? 0 : mean;  // Denormal numbers are slow.
+  }
+}
+
+void Account::on_hang_ended(Instant now) {
+  if (std::exchange(last_hang_, now) < now - kUsageLasts) first_hang_ = now;
+}
+
+bool Account::hangs_again(Instant sent) const {
+  return sent > first_hang_ && sent - kUsageLasts < last_hang_;
+}
+
 void Account::owe_a_metre() {
+  began_trip_ = !under_way();
   owed_m_ = std::max(under_way() ? 0 : kTurningM, advanced_m_) + kMetre;
 }
 

@@ -6,8 +6,6 @@
 
 #include "relay/doubling.h"
 #include "relay/robots/account.h"
-#include "relay/robots/trust.h"
-#include "relay/robots/usage.h"
 #include "relay/robots/versions.h"
 #include "wire/channel.h"
 
@@ -23,20 +21,32 @@ struct Charge {
 struct Standing {
   // Its order or its pin has changed.
   void forgive() {
-    trust.forgive();
     versions.forgive();
     charges.clear();
-    wrong_tiers = 0;
-    answered = false;
+    lost = hung = answered = false;
   }
+  // Its heartbeat has shown whether its last plan drove.
+  void on_plan_drove(Instant now) {
+    versions[version].breaker.add_success(now);
+    proven = true;
+    lost = false;
+  }
+  void on_plan_lost(Instant now) {
+    versions[version].breaker.add_failure(now, wire::TOO_LATE, kLateWeight);
+  }
+  [[nodiscard]] const Breaker& breaker() const { return versions.of(version).breaker; }
 
-  Trust trust;
+  // Lateness is often chance.
+  static constexpr double kLateWeight = 1.0 / 8;
+  static constexpr double kWrongWeight = 1.0 / 4;
+
   Versions versions;
-  // Since its last good answer: the latest charges, and a bit for each tier that was wrong.
-  boost::container::static_vector<Charge, 4> charges;
-  std::uint64_t wrong_tiers = 0;
+  std::string version;                                 // Of the last call that it depended on.
+  boost::container::static_vector<Charge, 4> charges;  // The latest, since its last good answer.
   Account account;
-  Usage usage;
+  bool lost = false;    // Each version that it could use is out, so it gets only trials.
+  bool proven = false;  // Some plan has suited it, so one that does not may be the server's fault.
+  bool hung = false;    // Its last call kept a slot long past its budget.
   bool rejected = false;  // The model rejected its last frame.
   std::uint32_t instruction = 0;
   bool answered = false;  // The model has answered that instruction.

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "relay/robots/trust.h"
+#include "relay/breaker.h"
 
 namespace leash::relay {
 
@@ -15,9 +15,8 @@ class Versions {
  public:
   struct Version {
     std::string name;
-    Trust trust;
-    // How long its last call kept a slot, if that was long past its budget.
-    Duration overran{};
+    Breaker breaker;
+    Instant tried = Instant::min();  // By a trial.
     // The longer of its last two plans that could start. One short plan may only end a task.
     double plan_s = INFINITY;
     double last_plan_s = 0;
@@ -38,22 +37,15 @@ class Versions {
     if (found != known_.end()) return *found;
     if (known_.size() == kRemembered) {
       known_.erase(std::ranges::min_element(
-          known_, {}, [](const Version& version) { return version.trust.failing(); }));
+          known_, {}, [](const Version& version) { return version.breaker.out(); }));
     }
     return known_.emplace_back(Version{.name = name});
   }
 
-  [[nodiscard]] bool fails(const std::string& name) const { return of(name).trust.failing(); }
-
-  [[nodiscard]] Duration overran() const {
-    return known_.empty() ? 0s : std::ranges::max_element(known_, {}, &Version::overran)->overran;
-  }
+  [[nodiscard]] bool fails(const std::string& name) const { return of(name).breaker.out(); }
 
   void forgive() {
-    for (Version& version : known_) {
-      version.trust.forgive();
-      version.overran = {};
-    }
+    for (Version& version : known_) version.breaker.forgive();
   }
 
  private:

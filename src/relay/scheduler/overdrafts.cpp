@@ -12,36 +12,46 @@ namespace {
 constexpr double kOwnFault = 0.4;
 // Slots. No robot sits out for one call, however small its share, nor for long.
 constexpr double kLeastOverdue = 0.25;
+constexpr double kMayHang = 1.25;  // Of a call's usual time.
 constexpr double kNoSlots = 1e-6;
 
 }  // namespace
 
-void find_overdrafts(Instant now, Duration elapsed, Fleet& fleet, const Pool& pool,
-                     const Demand& demand) {
-  const double part = to_seconds(elapsed) / to_seconds(Usage::kLasts);
+void charge_slot_time(Instant now, Duration elapsed, Fleet& fleet, Pool& pool,
+                      const Demand& demand) {
+  pool.retries.earn(elapsed, pool.lent());
+  for (Tier& tier : pool.tiers()) tier.retries = 0;
   for (const ServerLink& server : pool.servers()) {
     for (const Job& job : server.jobs()) {
       RobotLink* robot = !job.lost && server.serving(now) ? fleet.find(job.robot) : nullptr;
       if (robot == nullptr) continue;
-      Usage& own = robot->standing.usage;
-      own.slots += part / job.rows;
-      if (job.overdue) own.overdue += part / job.rows;
-      if (job.overdue && !job.probe && own.hangs_again(job.sent)) own.again += part / job.rows;
+      if (server.tier != nullptr && (job.probe || !robot->servable())) {
+        pool.retries.count_running(*server.tier, job, elapsed);
+      }
+      Account& account = robot->standing.account;
+      const double slots = 1.0 / job.rows;
+      account.running.slots += slots;
+      if (to_seconds(now - job.sent) > kMayHang * robot->prospect.call_s) account.held_up += slots;
+      if (job.overdue) account.running.overdue += slots;
+      if (job.overdue && !job.probe && account.hangs_again(job.sent))
+        account.running.again += slots;
     }
   }
   Usage all;
   for (RobotLink& robot : fleet.robots()) {
-    Usage& own = robot.standing.usage;
-    if (own.slots < kNoSlots) own = {};
-    all.slots += own.slots *= 1 - part;
-    all.overdue += own.overdue *= 1 - part;
-    own.again *= 1 - part;
+    Account& account = robot.standing.account;
+    account.charge(elapsed, std::exchange(account.running, {}));
+    all.slots += account.usage().slots;
+    all.overdue += account.usage().overdue;
   }
   for (RobotLink& robot : fleet.robots()) {
-    Usage& own = robot.standing.usage;
+    Account& account = robot.standing.account;
+    const Usage& own = account.usage();
+    const double hung = std::exchange(account.held_up, 0);
     const double usual = (all.overdue - own.overdue) / std::max(kNoSlots, all.slots - own.slots);
-    own.overdrawn = own.again > std::max(kLeastOverdue, (usual + kOwnFault) * own.slots) &&
-                    own.slots > demand.share_of(robot, pool);
+    const double wanted = std::max(own.slots, hung > 0 ? hung + robot.prospect.need : 0);
+    account.overdrawn = own.again > std::max(kLeastOverdue, (usual + kOwnFault) * own.slots) &&
+                        wanted > demand.share_of(robot, pool);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "relay/scheduler/trials.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/time.h"
 #include "relay/plans/request.h"
@@ -8,52 +9,33 @@
 namespace leash::relay {
 namespace {
 
+constexpr Duration kUsualTrialPeriod = 1s;
 constexpr Duration kShortestTrialPeriod = 250ms;
 constexpr Duration kTrialSlack = kShortestTrialPeriod / 2;
 // The frames of robots that can be served make better probes, so they have this long to come.
 constexpr Duration kProbeLeftFor = 1s;
+// Of one frame. While most servers are out, few robots have turns, and so few frames come.
+constexpr int kMostCopies = 3;
 
-// Whether a trial on the tier would take a slot that others need.
-bool trial_costs(const RobotLink& robot, const Tier& tier) {
-  if (tier.is_short) return true;
-  if (tier.needed == 0 && tier.lent() >= tier.slots()) return false;
-  const double overran_s = to_seconds(robot.standing.versions.of(tier.version).overran);
-  if (overran_s > 0 && tier.lent() - tier.needed < 1 + 2 * overran_s) return true;
-  // Trials come at random, so they must fit with room to spare.
-  if (tier.needed > 0 && tier.lent() - tier.needed < 2 * tier.trials) return true;
-  // One that has driven before may well do so again, so it backs off only while others wait.
-  return tier.booking.room < (robot.standing.trust.proven() ? -1 : 1) &&
-         tier.lent() - tier.needed < 2;
+bool may_try(Instant now, const RobotLink& robot, const Tier& tier, Pool& pool) {
+  const Instant tried = robot.standing.versions.of(tier.version).tried;
+  return now + kTrialSlack >= tried + kUsualTrialPeriod && pool.retries.allows(now, tier, tried);
 }
 
-// A bit for each of its tiers on which a trial costs.
-std::uint64_t dear_tiers(const RobotLink& robot, const Pool& pool) {
-  std::uint64_t dear = 0;
+// A bit for each tier that a trial may go to now. Those that were wrong take it in turn.
+std::uint64_t trial_tiers(Instant now, const RobotLink& robot, Pool& pool) {
+  std::uint64_t tiers = 0;
   for (const Option& option : robot.prospect.options) {
     const Tier* tier = pool.tier(option.tier);
-    if (tier != nullptr && trial_costs(robot, *tier)) dear |= tier->bit();
+    if (tier != nullptr && may_try(now, robot, *tier, pool)) tiers |= tier->bit();
   }
-  return dear;
-}
-
-// The tiers that a trial may go to now. Those that were wrong wait until the rest have been too.
-std::uint64_t take_trial_tiers(Instant now, RobotLink& robot, const Pool& pool) {
-  Trust& trust = robot.standing.trust;
-  const std::uint64_t dear = dear_tiers(robot, pool);
-  std::uint64_t tiers = robot.prospect.tiers & ~dear;
-  if (now + kTrialSlack >= trust.tried + trust.trial_gap(dear != 0)) {
-    trust.tried = now;
-    trust.add_trial(dear != 0);
-    if (dear != 0) tiers = dear;
-    trust.trial_owed = dear != 0;
-  } else if (trust.trial_owed) {
-    tiers |= dear;
-  } else if (dear == 0) {
-    return 0;
+  for (const Charge& charge : robot.standing.charges | std::views::reverse) {
+    const ServerLink* server = pool.find(charge.server);
+    const std::uint64_t wrong =
+        server != nullptr && server->tier != nullptr ? server->tier->bit() : 0;
+    if ((tiers & ~wrong) != 0) tiers &= ~wrong;
   }
-  std::uint64_t& wrong = robot.standing.wrong_tiers;
-  if ((tiers & ~wrong) == 0) wrong &= ~tiers;
-  return tiers & ~wrong;
+  return tiers;
 }
 
 // A version that fails only some robots is never probed, so each of them must try it.
@@ -62,11 +44,8 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
   for (Tier& tier : pool.tiers()) {
     if ((robot.prospect.shunned & tier.bit()) == 0 || tier.idle() == 0) continue;
     if (from_seconds(tier.answer_s(1)) > robot.deadline(now, robot.held.window) - now) continue;
-    const bool costs = trial_costs(robot, tier);
-    Trust& trust = robot.standing.versions[tier.version].trust;
-    if (now + kTrialSlack < trust.tried + trust.trial_gap(costs)) continue;
-    trust.tried = now;
-    trust.add_trial(costs);
+    if (!may_try(now, robot, tier, pool)) continue;
+    robot.standing.versions[tier.version].tried = now;
     return tier.idle_server(now);
   }
   return nullptr;
@@ -76,17 +55,25 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
 
 // Even a robot that is too late for every server sends a frame, to show that it no longer is.
 Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
-  if (pool.probes.wants_frames(now)) return robot.tried + kShortestTrialPeriod;
-  const Trust& trust = robot.standing.trust;
-  const Instant usual = robot.tried + trust.trial_gap(false);
-  const Instant dear = trust.tried + trust.trial_gap(true);
-  return dear > robot.tried + kTrialSlack ? std::min(usual, dear) : usual;
+  return robot.tried + (pool.probes.wants_frames(now) ? kShortestTrialPeriod : kUsualTrialPeriod);
 }
 
-void count_trials(const RobotLink& robot, Pool& pool) {
+void review_breakers(RobotLink& robot, const Pool& pool, bool faster) {
+  Standing& standing = robot.standing;
+  standing.lost = !robot.prospect.options.empty() || standing.breaker().out();
   for (const Option& option : robot.prospect.options) {
-    if (Tier* tier = pool.tier(option.tier)) tier->trials += tier->call_s(1);
+    const Tier* tier = pool.tier(option.tier);
+    if (tier == nullptr) continue;
+    if (faster && standing.versions.of(tier->version).breaker.cause() == wire::TOO_LATE) {
+      standing.versions[tier->version].breaker.forgive();
+    }
+    standing.lost &= standing.versions.fails(tier->version);
   }
+}
+
+void on_trial_sent(Instant now, RobotLink& robot, Tier& tier, Pool& pool) {
+  robot.standing.versions[tier.version].tried = now;
+  pool.retries.spend(tier);
 }
 
 bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
@@ -103,25 +90,36 @@ bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   }
   robot.tried = now;
   probe(now, robot, pool, counts);
-  robot.held.trial_tiers = take_trial_tiers(now, robot, pool);
+  robot.held.trial_tiers = trial_tiers(now, robot, pool);
   return robot.held.trial_tiers != 0;
 }
 
 // A probe is a copy of a frame that another server has too, so no robot depends on it.
 void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   // A robot must also try the version that it is not on, or those servers would never be used.
-  const bool needs_fallback = !robot.servable() || robot.would_crawl() || robot.pin().failing();
+  const bool needs_fallback = !robot.servable() || robot.would_crawl() || robot.pin().out();
   const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.probes.stranded();
-  ServerLink* server = pool.probes.take(now, [&](const ServerLink& due) {
+  const auto may_probe = [&](const ServerLink& due) {
     if (waits && due.due_for_probe > now - kProbeLeftFor) return false;
-    return robot.prefers(due.model_version()) ||
-           (needs_fallback && due.model_version() == robot.profile().fallback_version());
-  });
-  if (server == nullptr) server = take_shunned(now, robot, pool);
-  if (server == nullptr) return;
-  send_request(now, *server, robot, {.call = server->begin_call(), .probe = true});
-  if (server->tier != nullptr) server->tier->file(*server);
-  counts.add(Event::kProbed);
+    const bool suits =
+        robot.prefers(due.model_version()) ||
+        (needs_fallback && due.model_version() == robot.profile().fallback_version());
+    // No turn counts on a server that has no tier.
+    return suits && (due.tier == nullptr || pool.retries.allows(now, *due.tier, due.called()));
+  };
+  for (int copies = 0; copies < kMostCopies; ++copies) {
+    ServerLink* server = pool.probes.take(now, may_probe);
+    if (server == nullptr) server = take_shunned(now, robot, pool);
+    if (server == nullptr) return;
+    send_request(now, *server, robot, {.call = server->begin_call(), .probe = true});
+    if (server->tier != nullptr) {
+      server->tier->file(*server);
+      pool.retries.spend(*server->tier);
+    }
+    counts.add(Event::kProbed);
+    // One that is merely unused can wait for another frame.
+    if (!server->breaker.out() && !server->record.mending()) return;
+  }
 }
 
 }  // namespace leash::relay

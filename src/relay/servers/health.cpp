@@ -1,6 +1,7 @@
 #include "relay/servers/health.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/time.h"
@@ -10,7 +11,12 @@
 namespace leash::relay {
 namespace {
 
-constexpr double kFairBudget = 0.7;  // Of a call's usual time.
+// A logarithm. It takes two failures in a row, where one in twenty is usual.
+constexpr double kOddsOfAVerdict = 5.5;
+constexpr double kNeededWeight = 0.4;
+constexpr int kFailuresShown = 3;     // In a row. Operators hear of them, however likely they were.
+constexpr int kFailuresOfASpell = 5;  // No tail explains so many.
+constexpr double kFairBudget = 0.7;   // Of a call's usual time.
 // Calls are given up a little before the limit, so a slower model seems to take about this long.
 constexpr Duration kSlowCall = guard::kMaxAcceptWithin - 30ms;
 constexpr double kMostWrongShare = 0.5;  // Of a well server's answers.
@@ -36,19 +42,29 @@ double chance_of_late(const ServerLink& server, const Job& job) {
   if (budget_s < kFairBudget * latency.typical_s) return chance;
   // Calls that are given up show only that it is slower than their budget. A pace that rests on
   // those would excuse them all.
-  return std::min(chance, server.record.promising() ? 0.5 : 0.05);
+  return std::min(chance, has_been_of_use(server) ? 0.5 : 0.05);
 }
 
-void doubt(Instant now, ServerLink& server) {
-  server.failed = now;
-  if (server.tier != nullptr) server.tier->file_last(server);
+// A failure weighs by how unlikely it is on a well server, whose `chance` of it is given.
+double weight_of(const ServerLink& server, const Pool& pool, double chance) {
+  // Half of the pool is not given up lightly.
+  const bool needed =
+      server.tier != nullptr && server.slots() * 2 >= pool.slots(server.model_version());
+  return -std::log(std::clamp(chance, 0.03, 0.999)) * (needed ? kNeededWeight : 1) /
+         kOddsOfAVerdict;
+}
+
+void blame(Instant now, ServerLink& server, bool wrong, double weight) {
+  server.breaker.add_failure(now, wrong ? wire::MODEL_FAILS : wire::TOO_LATE, weight);
+  if (wrong && server.tier != nullptr) server.tier->file_last(server);
 }
 
 // Once the robots have left a relay, no call can show a mend. So this lasts only about as long
 // again as the server had failed.
 bool seems_broken(Instant now, const ServerLink& server) {
   if (server.bad_since == kNever) return false;
-  const Instant last = std::max({server.failed, server.called(), now - kLongestBrokenVerdict});
+  const Instant last =
+      std::max({server.breaker.last_wrong(), server.called(), now - kLongestBrokenVerdict});
   const Instant since = std::max(server.bad_since, last - kLongestBrokenVerdict);
   return now < last + std::max(kShortestBrokenVerdict, last - since);
 }
@@ -57,24 +73,27 @@ bool seems_broken(Instant now, const ServerLink& server) {
 
 ServerHealth health_of(Instant now, const ServerLink& server) {
   if (!server.serving(now)) return ServerHealth::kCold;
-  if (server.erratic || (server.record.failing() && server.record.last_was_wrong()))
-    return ServerHealth::kWrong;
-  const bool slow = server.stuck() || server.record.failing() || latency_of(server) > kSlowCall;
+  const bool failing = server.breaker.out() || server.breaker.failures() >= kFailuresShown;
+  if (server.erratic || (failing && server.breaker.was_wrong())) return ServerHealth::kWrong;
+  const bool slow = server.stuck() || failing || latency_of(server) > kSlowCall;
   return slow ? ServerHealth::kSlow : ServerHealth::kWell;
 }
 
 void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outcome,
                    bool answerable) {
   const bool wrong = is_wrong(outcome);
-  if (outcome == Outcome::kInTime) server.answered = now;
-  if (wrong) doubt(now, server);
-  // The first row speaks for its call.
-  if (job.request != job.call || outcome == Outcome::kRejected) return;
-  if (!wrong && job.sent < server.narrowed()) return;
-  if (outcome == Outcome::kInTime) {
-    if (server.record.add_success()) recovered_ = now;
-  } else if (answerable && !job.overdue && (outcome != Outcome::kRecalled || now >= job.useless)) {
-    blame(server, wrong ? chance_of_wrong(server) : chance_of_late(server, job), wrong);
+  // The first row speaks for its call, and one that may have queued in the model says nothing.
+  const bool speaks = job.request == job.call && (wrong || job.sent >= server.narrowed());
+  Breaker& breaker = server.breaker;
+  if (outcome != Outcome::kInTime) {
+    const bool counts = speaks && answerable && !job.overdue &&
+                        (outcome != Outcome::kRecalled || now >= job.useless);
+    const double chance = wrong ? chance_of_wrong(server) : chance_of_late(server, job);
+    blame(now, server, wrong, counts ? weight_of(server, pool_, chance) : 0);
+  } else if (speaks || breaker.doubted()) {
+    const bool could_mend = breaker.was_wrong() ? breaker.out() : has_been_of_use(server);
+    if (could_mend && breaker.failures() >= kFailuresOfASpell) recovered_ = now;
+    breaker.add_success(now);
   }
   pool_.time_call(now, server, job, outcome, answerable);
 }
@@ -82,30 +101,24 @@ void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outc
 void Health::judge_overdue(Instant now, ServerLink& server, const Job& job, bool answerable) {
   if (job.request != job.call || job.sent < server.narrowed()) return;
   // No frame makes a request go missing, and no tail.
-  if (job.lost) doubt(now, server);
-  if (job.lost || answerable) blame(server, job.lost ? 0 : chance_of_late(server, job), job.lost);
+  const double chance = job.lost ? 0 : chance_of_late(server, job);
+  if (job.lost || answerable) blame(now, server, job.lost, weight_of(server, pool_, chance));
   pool_.place(now, server);
 }
 
 // If either has changed since, the fault may have been a spell that all servers had.
 void Health::press_charge(Instant now, LinkId link, Instant at, const ServerLink& witness) {
   ServerLink* server = pool_.find(link);
-  if (server == nullptr || server->answered >= at || witness.failed >= at) return;
-  blame(*server, chance_of_wrong(*server), true);
+  if (server == nullptr || server->breaker.last_good() >= at || witness.breaker.last_wrong() >= at)
+    return;
+  blame(now, *server, true, weight_of(*server, pool_, chance_of_wrong(*server)));
   pool_.place(now, *server);
-}
-
-void Health::blame(ServerLink& server, double chance, bool wrong) {
-  // Half of the pool is not given up lightly.
-  const bool needed =
-      server.tier != nullptr && server.slots() * 2 >= pool_.slots(server.model_version());
-  server.record.add_failure(chance, wrong, needed);
 }
 
 void Health::sweep(Instant now) {
   broken_ = pool_.slots({}) > 0;
   for (ServerLink& server : pool_.servers()) {
-    const bool bad = server.doubted() || server.record.suspect();
+    const bool bad = server.breaker.doubted() || server.breaker.out();
     server.bad_since = bad ? std::min(server.bad_since, now) : kNever;
     if (server.serving(now)) broken_ &= seems_broken(now, server);
   }
@@ -122,8 +135,8 @@ void Health::find_erratic(Instant now) {
     void add(const ServerLink& server, int times) {
       if (server.tier == nullptr) return;
       servers += times;
-      calls += times * server.record.lately().calls;
-      misses += times * server.record.lately().misses;
+      calls += times * server.lately.calls;
+      misses += times * server.lately.misses;
     }
   };
   Peers all;
@@ -131,8 +144,7 @@ void Health::find_erratic(Instant now) {
   for (ServerLink& server : pool_.servers()) {
     Peers rest = all;
     rest.add(server, -1);
-    const double more =
-        server.record.lately().misses - rest.misses / std::max(rest.calls, kErraticBy);
+    const double more = server.lately.misses - rest.misses / std::max(rest.calls, kErraticBy);
     const bool at_work = server.erratic && server.in_use > now - 1s;
     const bool erratic = rest.servers > 0 && more > (at_work ? kSoundBy : kErraticBy);
     if (std::exchange(server.erratic, erratic) != erratic) pool_.outdate_prospects();

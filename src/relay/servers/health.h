@@ -38,19 +38,21 @@ class Health {
   void find_erratic(Instant now);
   void sweep(Instant now);
 
-  // As of the last sweep, each serving server is suspect or has failed its last call.
+  // As of the last sweep, each serving server is out or has failed its last call.
   [[nodiscard]] bool broken() const { return broken_; }
   // When a server last proved well after a bad spell.
   [[nodiscard]] Instant recovered() const { return recovered_; }
 
  private:
-  void blame(ServerLink& server, double chance, bool wrong);
-
   Pool& pool_;
   Instant recovered_ = Instant::min();
   bool broken_ = false;
 };
 
+// One answer in time may have been luck.
+[[nodiscard]] inline bool has_been_of_use(const ServerLink& server) {
+  return server.breaker.most_successes() > 1;
+}
 [[nodiscard]] ServerHealth health_of(Instant now, const ServerLink& server);
 
 }  // namespace leash::relay

@@ -39,22 +39,23 @@ ServerLink* Probes::take(Instant now, const std::function<bool(const ServerLink&
 
 // After a quarter of the time for which it has had no work, or half if it was never of any use.
 bool Probes::is_due(Instant now, const ServerLink& server) const {
-  const Record& record = server.record;
-  Duration period = (now - server.in_use) / (record.promising() ? 4 : 2);
-  if (!record.promising()) period = std::max(period, kCallsBetweenProbes * latency_of(server));
+  const Breaker& breaker = server.breaker;
+  Duration period = (now - server.in_use) / (has_been_of_use(server) ? 4 : 2);
+  if (!has_been_of_use(server)) period = std::max(period, kCallsBetweenProbes * latency_of(server));
   // What slowed one server has likely slowed others, and has passed for them too.
-  const bool may_have_mended = record.mending() || server.called() < pool_.health.recovered() ||
-                               (server.erratic && !server.doubted() && record.last_was_in_time());
+  const bool may_have_mended = server.record.mending() ||
+                               server.called() < pool_.health.recovered() ||
+                               (server.erratic && !breaker.doubted() && breaker.successes() > 0);
   if (may_have_mended || (stranded_ && pool_.in_use() < now - 1s)) period = {};
   period = std::clamp(period, kShortestProbePeriod, kLongestProbePeriod);
   // That is mostly for the relay that holds the slot.
   if (server.free() == 0) period = std::min(4 * period, kLongestProbePeriod);
   // Robots may be on their fallback for want of it, and no other relay's calls will show a mend.
-  if ((server.erratic && server.doubted()) || record.last_was_wrong() || latency_of(server) == 0s)
+  if ((server.erratic && breaker.doubted()) || breaker.was_wrong() || latency_of(server) == 0s)
     period = std::min(period, kLongestBrokenPeriod);
   // Others like it have work, and it is merely not needed.
   if (server.tier != nullptr && server.tier->in_use >= now - period && !may_have_mended &&
-      !server.doubted() && latency_of(server) > 0s) {
+      !breaker.doubted() && latency_of(server) > 0s) {
     if (!lacking_ && server.free() == 0) return false;
     period =
         lacking_ ? std::max(period, kCallsBetweenProbes * latency_of(server)) : kLongestProbePeriod;

@@ -52,6 +52,7 @@ class Curve {
   Vector guess_{};
   std::array<Vector, kTerms> covariance_{};
   std::deque<Call> latest_;
+  double scatter_ = 0;  // How far one call's logarithm lies from the last, in the mean.
   int timed_ = 0;
 };
 

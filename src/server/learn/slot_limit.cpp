@@ -24,6 +24,7 @@ constexpr double kVagueness = 2;
 constexpr int kCallsPerError = 40;
 constexpr double kMostAgainstMore = 5;  // So that a limit which fell wrongly is soon tried.
 constexpr int kMostFailedTries = 3;     // Each doubles that.
+constexpr double kOftenCut = 0.12;
 constexpr int kRoundsOfATry = 8;
 // Of one bunch only so many calls count, since a stall of the host makes one too.
 constexpr int kMostFollowers = 4;
@@ -52,6 +53,7 @@ void SlotLimit::add(const Sample& sample) {
   if (!sample.cut_short) watch_ends(sample);
   if (merges_) return;
   score(sample);
+  if (sample.crowd == limit_) cut_share_ += ((sample.cut_short ? 1 : 0) - cut_share_) / kLevelCalls;
   // It takes a crowd to show a batcher.
   if (bunching_ >= kOneBunch) limit_ = most();
   if (bunching_ < kOneBunch && widths_[limit_ - 1].error > kRefuted) choose();
@@ -101,8 +103,12 @@ void SlotLimit::watch_ends(const Sample& sample) {
   // The first calls of a burst start in a small crowd, and end in a large one.
   late_crowd_ = std::max(sample.crowd, late_crowd_ - 1);
   // By chance, few gaps are so short, even in a burst. Once it merges, calls start together anyway.
-  const bool follows = (merges_ ? 8 : 16) * late_crowd_ * apart < sample.took &&
-                       (merges_ || 4 * apart < between_starts);
+  const bool is_close = (merges_ ? 8 : 16) * late_crowd_ * apart < sample.took;
+  if (apart > kHarmless) bunches_ = {bunches_[1], last.ended};
+  // A batcher runs all the calls that waited for its last run. A quota of processor time also ends
+  // calls together, but each outlives several such bunches.
+  const bool outlived_two = sample.ended - sample.took < bunches_[0];
+  const bool follows = is_close && (merges_ || (4 * apart < between_starts && !outlived_two));
   followers_ = follows ? followers_ + 1 : 0;
   largest_crowd_ = std::max(largest_crowd_, sample.crowd);
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;
@@ -170,9 +176,12 @@ void SlotLimit::choose() {
 
 void SlotLimit::try_more() {
   // Under steady load all widths below a limit foretell alike, so half of a new one is tried first.
-  if (std::exchange(is_unchecked_, false) && limit_ > 1 &&
-      widths_[limit_ / 2 - 1].error < kMostError / 3) {
-    limit_ /= 2;
+  const bool checks = std::exchange(is_unchecked_, false) && limit_ > 1;
+  const bool tries_half = checks && widths_[limit_ / 2 - 1].error < kMostError / 3;
+  // One slot too many hardly shows in the times, but makes many calls late.
+  if (tries_half || (checks && cut_share_ > kOftenCut)) {
+    limit_ = tries_half ? limit_ / 2 : limit_ - 1;
+    held_until_ = last_end_;
     widths_[limit_ - 1].error = filled_ = 0;
     return;
   }

@@ -6,6 +6,7 @@
 // stands until its error refutes it. The errors of greater widths expire, so those get another try.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "guard/units.h"
@@ -62,9 +63,12 @@ class SlotLimit {
   int samples_ = 0;            // That the levels rest on.
   double noise_ = 0.2;         // Of the logarithm of a call's time.
   int surprises_ = 0;          // Calls in a row that were far slower, or if negative, far quicker.
+  double cut_share_ = 0;       // Of the latest calls that filled the limit.
   Instant last_cut_short_ = Instant::min();
 
   Sample last_;
+  std::array<Instant, 2> bunches_{Instant::min(),
+                                  Instant::min()};  // When the two before its own ended.
   int followers_ = 0;  // Calls in a row that ended with the one before.
   int bunching_ = 0;
   int largest_crowd_ = 0;

@@ -60,6 +60,44 @@ TEST(ServedFleet, DrivesAsFarOnOneWideServerAsOnManyNarrowOnes) {
   }
 }
 
+TEST(ServedFleet, DrivesAsFarOnOneWideServerWhoseCallsAreOftenLate) {
+  const auto metres = [](std::string_view servers) {
+    double sum = 0;
+    for (int seed = 1; seed <= 12; ++seed) {
+      sum += sim::Simulated(fmt::format(R"(
+        seed = {}
+        relays.count = 1
+        duration_s = 30
+        limits.expire_after_ms = 1500
+        robots = {{count = 16, frame_kb = 1}}
+        servers = {{{}, cancel_step_ms = 0, median_ms = 400, sigma = 0.4, tail_share = 0.2}})",
+                                        seed, servers))
+                 .report.metres;
+    }
+    return sum;
+  };
+  EXPECT_GT(metres("count = 1, slots = 24"), 0.9 * metres("count = 24"));
+}
+
+TEST(ServedFleet, IsNotHeldUpByTheFirstTrialOfASize) {
+  const auto longest_wait_s = [](int batch) {
+    double longest_s = 0;
+    for (int seed = 1; seed <= 8; ++seed) {
+      const sim::Simulated run(fmt::format(R"(
+        seed = {}
+        relays.count = 1
+        duration_s = 20
+        warmup_s = 3
+        robots = {{count = 1, trip_m = [500, 500]}}
+        servers = {{count = 1, median_ms = 60, tail_share = 0.2, cancel_step_ms = 30, batch_cost = 1, batch = {}}})",
+                                           seed, batch));
+      longest_s = std::max(longest_s, run.report.wait_max_s);
+    }
+    return longest_s;
+  };
+  EXPECT_LE(longest_wait_s(8), longest_wait_s(1) + 2);
+}
+
 TEST(ServedFleet, IsNotHeldUpByALightlyUsedModelWithAHeavyTail) {
   for (int seed = 1; seed <= 3; ++seed) {
     const sim::Simulated run(fmt::format(

@@ -1,0 +1,52 @@
+# One breaker, one budget, one account
+
+Area: blame. Status: current.
+
+Each bug in [blame](blame.md) had added a state. A server had ten and a robot ten, a robot had a trust of its own beside one for each version, and four kinds of
+retry each had their own rate. Trials backed off for each robot alone, so 16 failing robots took two fifths of a small pool. docs/blame.md has the present rules.
+
+| was | is |
+| --- | --- |
+| a server's surprise, misses, last answer and promise; a robot's two kinds of trust | one `Breaker` |
+| `trial_costs`, dear tiers, owed trials and growing gaps | one `RetryBudget`, which probes use too |
+| `wrong_tiers` | read from the robot's charges |
+| `Usage`, and each version's overrun | the `Account` |
+
+Three things stay outside the breaker. Whether a server is a last resort compares it with the pool. Whether hung calls hold all its slots is a fact from its offers.
+And a probe's period still grows with the time unused, since a server that is merely slow never fails.
+
+## What the budget needed beside it
+
+At 3%, a pool of two slots affords a trial every six seconds. After a spell that failed every robot, ten of them would need a minute to return. So a good answer to a breaker that was out
+closes that version's other breakers, with half a verdict left. A robot that fails now and then would keep raising false hopes, so each breaker takes such news after 2 s, then 4 s, and so on.
+
+After a spell of wrong answers, plans drove only 93% of the ticks for five seconds. We guessed that robots came back in step, but letting each return by its own trial changed nothing.
+The tier had learnt the spell's failures, and turns booked 17 slots in place of 12. Clearing what it had learnt did not raise that share, and on one seed of 16 the few calls
+that followed doubled the bookings. Both were dropped.
+
+Two recovery tests then fell to 0.73 and 0.91, against 0.78 and 0.95. A trace showed servers returning at five a second: with most of them out, one robot had a turn, and each frame made one probe.
+A frame now makes up to three, of servers that are out or mending.
+
+The everyday fleet drives 0.251 m for each server-second both before and after, on three seeds. Its longest wait is 18.6 and 19.2 s, with 4.35 and 4.34 jolts a metre.
+
+## The known bugs
+
+Each is the simulated fleet of its test, before and after its own mend.
+
+| bug | cause | mend | before | after |
+| --- | --- | --- | --- | --- |
+| A robot whose calls hang cost another its plans, on three slots | the account looked only at the last half minute's mean | such a robot also sits out while a turn beside its slow calls would exceed its share. Waiting until those were overdue gave 0.92 | under 0.92 | over 0.95 |
+| A robot that kept restarting waited twice as long | a restart dropped the metre that it was owed, and a ticket from another relay dropped its place | both outlast the restart | 29 s against 18 | 20 s against 18 |
+| Robots that park between short trips got more | the head start for turning round counted each park as a wait | no head start for two trips in a row | the rest got 0.73 | 0.89 |
+| One wide server whose calls are often late drove less far | not its width, as we had thought, but its pace, which swung from 0.28 to 0.84 s. Of calls that begin together the quick ones end first, and each such run passed for a change | a run must outlast the calls beside it, and the server's own test scales with its scatter | 0.73 | 0.99 |
+| A quota of processor time passed for a batcher | both end calls together | a batcher's call outlives one such bunch at most | 1 slot of 16 | no verdict |
+| A size's first trial held the only slot | it had no limit, in case it compiled | it is given up after 0.5 s, then 1 s, where the model can | over 2 s more wait | 0.1 s |
+
+A model whose calls take under two periods of its quota can still pass for a batcher. One that states its width never does.
+
+## Still open
+
+- **A model that runs 4 of 16 slots, and drops late calls.** The bad seeds settle on 5 slots, which foretell the times nearly as well as 4, and make a fifth of the calls late. After a fall, one slot fewer is now tried
+  if many calls are cut short. Of 24 seeds, five drove under 0.8 of the metres with the right `slots`, and the worst 0.46. Now one does, at 0.66.
+- **Four robots pinned to seven slots get 70% of the others' speed.** One turn of theirs needs 5.1 slots, so only one fits. Squeezing in a second gave them 88 to 98% of their share of slot time, but only 71 to 84% of the speed, since
+  the two robots then take each other's slots. It was dropped. The mend is a sparser stride, which the scheduler does not have.
