@@ -20,6 +20,8 @@ Duration lapse_on_keeper(const guard::Limits& limits, guard::TickGrid grid,
     rises += begins - turns;
   }
   const Duration net = brakes - rises * limits.linear.accel_per_s2 / limits.linear.brake_per_s2;
+  // The first step takes kSpareTime at most, and the tail can take one whole tick more.
+  if (net > guard::kSpareTime + kTickPeriod / 2) return guard::kSpareTime + kTickPeriod;
   return std::clamp<Duration>(net, 0ms, guard::kSpareTime);
 }
 

@@ -71,6 +71,17 @@ TEST(Keeper, ATailStatesTheSpeedAsEachTickBegins) {
   EXPECT_EQ(ending(kOnKeeper, 5ms, Steps({}), {}, {}).rest_tick, 5);
 }
 
+TEST(Keeper, ALapseThatTheFirstStepCannotTakeLowersTheTail) {
+  const auto with = [](Duration lapse) {
+    return make_schedule(kOnKeeper, kGrid, Steps(kFlatOut).plan(1), kGrid.start_of(5) - 495ms, 0,
+                         kFlatOut, {}, {.lapse = lapse})
+        .value();
+  };
+  EXPECT_EQ(with(34ms).at(0), with(14ms).at(0));
+  EXPECT_EQ(with(14ms).at(5), kFlatOut);
+  EXPECT_EQ(with(34ms).at(5), with(14ms).at(6));
+}
+
 TEST(Keeper, NoLeaseRunsOutOverASpeedLimitOrIntoAnEase) {
   EXPECT_TRUE(ending(kOnKeeper, 5ms, Steps(kFlatOut), {600'000}).runs_out);
   const Schedule too_fast = ending(kOnKeeper, 5ms, Steps(kFlatOut), {599'999});
@@ -126,6 +137,10 @@ TEST_F(Gap, TheKeeperIsLeftToBrakeFromTheExpiry) {
     EXPECT_EQ(command.runs_out, speed > 200'000);
     EXPECT_FALSE(command.eases);
   }
+}
+
+TEST_F(Gap, TheReportSaysHowFarTheWheelsAreBehind) {
+  EXPECT_EQ(guard_.tick(guard_.next_tick_at(), {.wheels_behind = 33ms}).wheels_behind, 33ms);
 }
 
 TEST_F(Gap, ALocalStopDoesNotWaitForTheExpiry) {

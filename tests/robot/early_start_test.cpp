@@ -19,7 +19,8 @@ TEST(EarlyStart, ALapseIsWhatTheWheelsLoseInTheTickBeforeAndWhatTheyWereBehind) 
   EXPECT_EQ(lapse(6, 8ms, 30ms), 5ms);
   EXPECT_EQ(lapse(7, 8ms, 30ms), 9ms);
   EXPECT_EQ(lapse(7, 25ms, 30ms), 0ms);
-  EXPECT_EQ(lapse(7, -5ms, 255ms), guard::kSpareTime);
+  EXPECT_EQ(lapse(7, -5ms, 30ms), 14ms);
+  EXPECT_EQ(lapse(7, -5ms, 255ms), 34ms);
 }
 
 TEST(EarlyStart, OnlyAKeepersCommandsOverstateItsMetres) {
