@@ -28,7 +28,7 @@ An earlier prototype, of 40 lines and one axis, rested by 253 ms in 38,000 stops
 | Who reads the port? | A thread of its own. | On the tick thread, a report's arrival is known only to a tick, and deadlines lose that much. |
 | A process of its own for the guard | No. | A fork would still hold up the user's `send()`, and a frozen program could no longer stop its robot. |
 
-A frame's first byte holds a version and a kind, and a keeper answers a hello of any version. So a later keeper can take whole schedules.
+A frame's first byte holds a version and a kind, and a keeper answers a hello of any version. A keeper that takes whole schedules [was tried](starts-between-ticks.md).
 
 ## Figures
 

@@ -49,8 +49,7 @@ the timeout. That has the same leases, and its top speed is 1 m/s.
 So the lower top costs 5% where robots reach it, and nothing where leases are too short for that. The other 3% on `batching` is not the guard's: with no new key, a
 scenario's commands were byte for byte those of 0.4.0 just after this change.
 
-A stamped base looks every 10 ms, so it may keep a command for 60. Driving it as a timeout of 50 would let a command that left over 10 ms late outlast its frame's expiry.
-It is driven as the bench test would measure it, with 60 ms and 0.88 m/s.
+A stamped base was at first driven as a timeout of 60 ms, as in that table. It now gets [its deadlines in the stamp](deadline-in-the-stamp.md).
 
 ## The ease
 
