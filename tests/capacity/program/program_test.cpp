@@ -33,7 +33,7 @@ TEST_F(Capacity, SizesARadioThatIsTooSmall) {
     warmup_s = 4
     duration_s = 3
     relays.count = 1
-    robots = {count = 6, frame_kb = 60}
+    robots = {count = 16, frame_kb = 60}
     servers = {count = 1, slots = 24, median_ms = 150}
     radios = {cells = 1, mbit_s = [26]})") +
                           " --fresh-share 0.8");
