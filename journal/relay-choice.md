@@ -1,5 +1,7 @@
 # Alive is not enough
 
+Area: relay choice. Status: current, with [three-reasons.md](three-reasons.md).
+
 ## The problem
 
 A robot left its relay only on silence, or when the relay called itself empty. Its longest wait, in

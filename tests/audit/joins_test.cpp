@@ -117,6 +117,15 @@ TEST(Joins, ARenewalThatNoScheduleAllows) {
   EXPECT_TRUE(breaks(run.audit(), kLogged, "a renewal is not in the log"));
 }
 
+TEST(Joins, OnlyAKeeperMayRepeatItsLastSpeedAndOnlyOnce) {
+  for (const auto& [base, repeats] : {std::pair("deadlines", 1), std::pair("keeper", 2)}) {
+    Doctor run("expire_after_ms = 500\n", base);
+    const auto row = run.first(Source::kBrake, 3s);
+    for (int i = 0; i < repeats; ++i) row[i].velocity = row[-1].velocity;
+    EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate")) << base;
+  }
+}
+
 TEST(Joins, AKeepersWheelsThatBrakeLaterThanTheExpiry) {
   Doctor run("expire_after_ms = 500\n", "keeper");
   const auto first = run.first(Source::kBrake, 3s);
