@@ -20,5 +20,5 @@ def test_a_quota_of_processor_time_is_not_taken_for_a_batcher(site):
         site.robot().drives()
     throttled, start = True, now()
     time.sleep(15)
-    assert json.loads(site.status("--json"))["relays"][0]["slots"] > 1
+    assert json.loads(site.status("--json").stdout)["relays"][0]["slots"] > 1
     assert site.metres(start + 5, start + 15) > 5
