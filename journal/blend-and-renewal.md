@@ -63,6 +63,9 @@ A relay that counts on the blend calls less often. Against one that ignores it, 
 | **counts it** | 0.244 / 16.6 / 4.4 / 91 | 0.085 / 35.1 / 6.8 / 170 | 0.277 / 17.5 / 3.8 / 45 | 13.77 / 9.3 / 2.9 / 21 | 0.86, 0.92, 0.89 |
 | ignores it | 0.239 / 16.9 / 4.2 / 78 | 0.087 / 36.6 / 6.7 / 161 | 0.270 / 16.6 / 3.6 / 46 | 13.63 / 8.8 / 2.5 / 20 | 0.93, 0.90, 0.93 |
 
+[Counting on it only while the pool is short](paths/blend-only-when-short.patch) gave 0.253, 0.096 and 13.4 for 120 s on one seed, so it costs
+little there. Two marginal tests of roomy or small pools then passed, and two others failed. Its gain was not shown, so it was left out.
+
 A blend that also accelerates until the expiry gave 0.089 against 0.084. It is faster than the full brake, and was refused.
 
 ## The renewal
