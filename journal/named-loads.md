@@ -27,6 +27,8 @@ stays as an occasional check on the name.
 | the rules above, and all sizes proved before joining | 12.64 | 8.7 s | 3.19 | 28.5 |
 | the three mends below | 13.44 | 8.6 s | 3.16 | 21.5 |
 
+Over 120 s on seeds 21 to 23, which were not tuned on, it is 13.20 against 11.83. A model that names no load drives 11.78 there.
+
 With these robots' rules the ceiling is 16.6. Idle slots take 6% of that, and most of the rest is starts from rest, and frames that wait for a batch.
 
 ## Before joining
@@ -45,6 +47,8 @@ therefore inherits the back-off of a crash.
 - **Offering 15 rows during the first 32 batches, and then 16.** Servers got there at different times, and relays sort them by their rows. The offer is now 16 throughout.
 - **Starting with credit for four doubts about traded plans.** Robots that turn round trade plans by chance, so every server withheld four
   sound batches in its first seconds. A named load earns that credit instead.
+- **Testing a failed batch's size without its occasional known row.** When calls of three began to fail, two rows and a known one were tested as a size of 2, which passed.
+  On 5 of 16 seeds a server went on offering 16 rows, and the fleet drove a fifth to a half as far.
 
 The second known row stays, though it would be simpler without: a model that names no load and has few plans would lose its batches.
 

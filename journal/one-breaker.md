@@ -50,3 +50,4 @@ A model whose calls take under two periods of its quota can still pass for a bat
   if many calls are cut short. Of 24 seeds, five drove under 0.8 of the metres with the right `slots`, and the worst 0.46. Now one does, at 0.66.
 - **Four robots pinned to seven slots get 70% of the others' speed.** One turn of theirs needs 5.1 slots, so only one fits. Squeezing in a second gave them 88 to 98% of their share of slot time, but only 71 to 84% of the speed, since
   the two robots then take each other's slots. It was dropped. The mend is a sparser stride, which the scheduler does not have.
+- **Drawn fleets that recover slowly.** Four of the five seeds now pass, some perhaps by chance. In the last, 910845, no breaker is out: the slots take over a second to follow the robots to their relay.

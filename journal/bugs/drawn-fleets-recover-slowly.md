@@ -28,7 +28,7 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 A fifth of its calls are very slow, and all three of its slots were in the first trial of a batch size, for 4, 7 and 13 s. Such a trial is never
 given up, since the model may be compiling. That seed now passes, but only by chance. Over 40 seeds of the fleet, 0.3.0 fails once, also by
 4.1 s, and this release never. No mend was tried, since a deadline would cut off models that do compile.
-`tests/known-bugs/relay/first-trial-holds-slot.py` shows it.
+That is mended: see [one-breaker.md](../one-breaker.md#the-known-bugs).
 
 Of the search's seeds 7000 to 8199, four fail, and none has been traced. 7401 and 7622 failed at 4d5679c too. 7110 and 7336 passed there, but over
 24 seeds of each of those fleets, both builds recover about as soon.

@@ -6,7 +6,7 @@ Area: pacing. Status: open.
 
 | report | tried | result |
 | --- | --- | --- |
-| A wide server whose calls are often late is [taken for a queue](../counting.md#cliffs-that-the-sites-did-not-draw): 0.2 of the metres | One server of 24 slots against 24 of one, on three late models | **Open**, at 0.7 to 0.97 in the mean and 0.5 at worst. It was not traced again. `tests/known-bugs/relay/often-late-server-looks-narrow.py` |
+| A wide server whose calls are often late is [taken for a queue](../counting.md#cliffs-that-the-sites-did-not-draw): 0.2 of the metres | One server of 24 slots against 24 of one, on three late models | Fixed: see [one-breaker.md](../one-breaker.md#the-known-bugs) |
 | A 5 fps camera in step, on four slots | Eight robots, against the same out of step | 0.8 of the metres. Their frames come at once, and four slots cannot take them all. Nothing was changed. |
 | A model that runs few of its slots | 4 of 16, over 24 seeds | **Open**: [0.87 in the mean, and half at worst](slow-spell-narrows-server.md). `tests/known-bugs/relay/narrow-model-keeps-too-many-slots.py` |
 | Fleets [collapse](../overload.md#a-relay-that-is-short-of-processor-time) when short of processor time | 100 robots on one relay that is 1, 30, 100 and 300 times slower | It drove 188, 160, 14 and 0 m. [**Mended**](../overload.md#the-collapse-was-prediction) at 100 times; 300 was not tried again. `Overload.ARelayThatIsFarTooSlowStillDrivesItsShare` |

@@ -1,5 +1,7 @@
 # Robots that parked between short trips took more than their share
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the rules of pacing.
 
 **Showed.** Six of twelve robots parked for 0.3 s after each 1.3 m, and got 1.35 times the calls of the rest.
@@ -21,4 +23,4 @@ Simulated server time, over that of the others, for each second that the robots 
 **Cost.** Such a robot's first metre comes up to 2.5 s later.
 
 **Still open.** A longer park counts toward the gap, so that robot has more of the pool while it wants plans.
-`tests/known-bugs/relay/longer-parks-take-extra-share.py` shows it.
+That is now mended too: see [one-breaker.md](../one-breaker.md#the-known-bugs).

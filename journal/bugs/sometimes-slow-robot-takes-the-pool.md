@@ -1,5 +1,7 @@
 # A robot some of whose calls hung took the pool
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the new rules of blame.
 
 **Showed.** Three in ten of one robot's calls held a slot for 3 s. Four others, on six slots, fell from 0.99 m/s to 0.7.
@@ -27,4 +29,4 @@ that hung every call, light robots stood 9 s longer. The last leaves both within
 **Cost.** The robot itself falls from 0.30 to 0.14 m/s on those six slots, and from 0.69 to 0.37 on twelve. On two to four
 slots the others still lose a tenth to a sixth, since its share comes in bursts that fill the pool.
 
-`tests/known-bugs/suites/hanging-calls-cost-the-rest.py` shows what is left.
+What was left is mended in [one-breaker.md](../one-breaker.md#the-known-bugs).

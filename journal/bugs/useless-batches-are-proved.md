@@ -11,7 +11,7 @@ Area: batches. Status: partly fixed.
 **Fix.** If a frame in a call of 4 rows still costs over 85% of a single call, larger sizes get only 1% of a slot, unless real calls come near the limit.
 
 **Gain.** Over 24 seeds, that fleet keeps 97.0% of single calls' metres, where it kept 95.8, and 0.4.0 95.3. Each is good to about 0.8. The rest is
-probably the trials that remain, since each stops the robots of a lone slot: see [first-trial-holds-slot](../../tests/known-bugs/relay/first-trial-holds-slot.py).
+probably the trials that remain, since each stops the robots of a lone slot: see [one-breaker.md](../one-breaker.md#the-known-bugs).
 
 **What failed.** Judging by the largest size so far gained nothing. At 5 rows the cost fell under 85%, and the trials ran on to 8 all the same, only later.
 

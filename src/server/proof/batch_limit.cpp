@@ -32,7 +32,9 @@ int BatchLimit::rows() const {
 }
 
 void BatchLimit::doubt(int rows) {
-  if (rows > 1) doubted_.insert(rows + proof_.known_rows());
+  // An occasional known row stays due for as long as batches fail.
+  const int known = std::max(proof_.known_rows(), proof_.sentinel().is_due() ? 1 : 0);
+  if (rows > 1) doubted_.insert(std::min(rows + known, most_));
 }
 
 void BatchLimit::on_return() {
