@@ -4,10 +4,10 @@
 
 namespace leash::robot {
 
-bool Grant::allows(Instant now, Instant captured) const {
+bool Grant::allows(Instant now, Instant captured, bool deaf) const {
   if (captured < from_) return false;
   if (unanswered_.empty() || captured >= unanswered_.back().captured + apart_) return true;
-  return unanswered_.size() < frames_ && now >= unanswered_.back().overdue;
+  return !deaf && unanswered_.size() < frames_ && now >= unanswered_.back().overdue;
 }
 
 void Grant::on_sent(Instant now, FrameNumber frame, Instant captured, std::size_t bytes,

@@ -16,7 +16,8 @@ class Grant {
  public:
   // No frame that was captured before this is sent.
   [[nodiscard]] Instant from() const { return from_; }
-  [[nodiscard]] bool allows(Instant now, Instant captured) const;
+  // While the robot is `deaf`, a frame in place of a lost one would be lost too.
+  [[nodiscard]] bool allows(Instant now, Instant captured, bool deaf = false) const;
 
   void on_sent(Instant now, FrameNumber frame, Instant captured, std::size_t bytes,
                const wire::Path& path);

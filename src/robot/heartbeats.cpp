@@ -41,6 +41,7 @@ bool has_lapsed(Instant now, const RelayLink& relay) {
 
 void Heartbeats::on_echo(Instant now, RelayLink& from, const wire::Echo& echo,
                          const RelayLink* primary) {
+  deaf_ = false;
   from.beat = std::min<Duration>(echo.beat_ms() * 1ms, wire::kLongestBeat);
   // A relay that throttles is late, not dead, and more heartbeats would make it later.
   if (echo.alarm() && primary != nullptr && primary->throttle == 0s) alarmed_ = now;
@@ -55,6 +56,9 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
   watched_ = std::ranges::all_of(
       links, [](const RelayLink& relay) { return relay.beat > 0s || relay.echo_sequence == 0; });
   doubts_ = primary != nullptr && (now >= primary->path().overdue_at() || now >= answer_due_);
+  deaf_ = links.size() > 1 && std::ranges::all_of(links, [&](const RelayLink& relay) {
+            return now - kProbePeriod >= relay.path().overdue_at();
+          });
   const auto due = [&](const RelayLink& relay) { return now >= next(relay, primary); };
   // A relay that throttles is spared the race, and turns robots away by itself.
   const bool with_primary =
@@ -136,7 +140,7 @@ Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const
   const Instant overdue = primary->path().overdue_at();
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle) return next;
   const Duration probe =
-      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, least_probe_gap(*primary)) +
+      std::max(in_turn_ && !deaf_ ? kProbePeriod : kIdleProbePeriod, least_probe_gap(*primary)) +
       primary->throttle / 2;
   return std::min(next, std::max(overdue, sent + probe));
 }

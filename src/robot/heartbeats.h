@@ -34,6 +34,8 @@ class Heartbeats {
   // The primary has missed an answer. An alarm does not count, or it would feed itself.
   [[nodiscard]] bool doubts() const { return doubts_; }
 
+  [[nodiscard]] bool deaf() const { return deaf_; }
+
   // Calls `send` for each relay whose heartbeat is due. `primary` may be null.
   void send(Instant now, std::span<RelayLink> links, RelayLink* primary,
             const std::function<void(RelayLink&)>& send);
@@ -56,6 +58,7 @@ class Heartbeats {
   Instant answer_due_ = kNever;
   Instant alarmed_ = Instant::min();
   bool doubts_ = false;
+  bool deaf_ = false;       // No relay answers, as in a roam, so quick probes could show nothing.
   bool watched_ = false;    // Every standby would pass an alarm on.
   bool unsettled_ = false;  // The primary's last round trip was far from the usual.
   double radio_loss_ = 0;

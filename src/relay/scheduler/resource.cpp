@@ -30,8 +30,9 @@ constexpr double kQuickGainOfLearntEachS = 1.5;
 // share of that is booked, so that the queue drains.
 constexpr double kJam = 2;
 constexpr double kBookedInJam = 0.75;
-constexpr double kJamLasts = 0.96;   // Times that, for each further span of it.
-constexpr double kDeepestCut = 0.8;  // In a span that is slow, and no jam.
+constexpr double kJamLasts = 0.96;      // Times that, for each further span of it.
+constexpr double kDeepestCut = 0.8;     // In a span that is slow, and no jam.
+constexpr double kHasteEachSpan = 0.1;  // So that a delay which is no queue is soon found out.
 constexpr double kLeastCapacity = 1e-3;
 // If the load has fallen to this share, and the delay not to that, the delay is no queue.
 constexpr double kLoadFallen = 0.65;
@@ -115,7 +116,8 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
   leisure_ = queued_s_ + floor_s_ < kLeisurelyS
                  ? std::min(kMostLeisure, leisure_ + kLeisureEachS * span_s)
                  : leisure_ / 2;
-  const bool overflows = (booked_ + standing_) / share_ > kOverflowsAt * used;
+  const bool overflows = (booked_ + standing_) / share_ >
+                         kOverflowsAt * std::max(used, (lately_ + standing_) / share_);
   if (overflows) floor_s_ /= 2;
   jams_ = strain > kJam ? jams_ + 1 : 0;
   slow_ = strain > 1 ? slow_ + 1 : 0;
@@ -154,7 +156,7 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     // After a jam, a queue that is draining is left to.
     const double load = std::max(used, (booked_ + standing_) / share_);
     if (slow_ > 1) capacity_ = std::clamp(load, limits() ? kDeepestCut * capacity_ : 0, capacity_);
-    capacity_ *= 1 - span_s * kGainEachS * std::min(strain - 1, kJam);
+    capacity_ *= 1 - span_s * kGainEachS * std::min(strain - 1 + kHasteEachSpan * slow_, kJam);
   }
   // It could never grow again from nothing.
   capacity_ = std::max(capacity_, kLeastCapacity);
