@@ -28,6 +28,7 @@ constexpr double kBearableFrames = 0.7;  // Of its own time in the air, if that 
 constexpr double kUnnamedBearableS = 0.045;
 // A router's queue is short, and drops what does not fit.
 constexpr double kLineBearableS = 0.009;
+constexpr double kMostLineBearableS = 0.016;  // On one so thin that each frame takes that long.
 constexpr double kLongestBurstS = 0.015;
 constexpr double kCallsInFarShare = 100;
 constexpr double kClocksDrift = 5e-4;
@@ -176,12 +177,14 @@ void Airtime::on_frame(Instant now, RobotLink& robot) {
 
 void Airtime::on_offer(const ServerLink& server) {
   if (!server.beyond_line()) return;
-  line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), kLineBearableS);
+  const double bearable_s = std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
+                                       kLineBearableS, kMostLineBearableS);
+  line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), bearable_s);
 }
 
 void Airtime::on_answer(const RobotLink& robot, const Job& job) {
   far_share_ += ((job.beyond_line ? 1 : 0) - far_share_) / kCallsInFarShare;
-  if (job.beyond_line) line_.on_carried(mbit_of(robot));
+  if (job.beyond_line) line_.on_carried(far_frame_mbit_ = mbit_of(robot));
 }
 
 void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {

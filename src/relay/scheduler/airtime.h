@@ -86,6 +86,7 @@ class Airtime {
   std::map<std::string, std::shared_ptr<RadioCell>, std::less<>> cells_;
   Resource line_;  // In Mbit/s.
   Lack line_lack_;
+  double far_frame_mbit_ = 0;
   double far_share_ = 0;  // Of the calls.
 };
 
