@@ -39,7 +39,7 @@ Each is the simulated fleet of its test, before and after its own mend.
 | A robot that kept restarting waited twice as long | a restart dropped the metre that it was owed, and a ticket from another relay dropped its place | both outlast the restart | 29 s against 18 | 20 s against 18 |
 | Robots that park between short trips got more | the head start for turning round counted each park as a wait | no head start for two trips in a row | the rest got 0.73 | 0.89 |
 | One wide server whose calls are often late drove less far | not its width, as we had thought, but its pace, which swung from 0.28 to 0.84 s. Of calls that begin together the quick ones end first, and each such run passed for a change | a run must outlast the calls beside it, and the server's own test scales with its scatter | 0.73 | 0.99 |
-| A quota of processor time passed for a batcher | both end calls together | a batcher's call outlives one such bunch at most | 1 slot of 16 | no verdict |
+| A quota of processor time passed for a batcher | both end calls together | a batcher's call outlives one such bunch at most | 1 slot of 16, in 4 of 4 real runs | in 1 of 10 |
 | A size's first trial held the only slot | it had no limit, in case it compiled | it is given up after 0.5 s, then 1 s, where the model can | over 2 s more wait | 0.1 s |
 
 A model whose calls take under two periods of its quota can still pass for a batcher. One that states its width never does.
@@ -51,3 +51,4 @@ A model whose calls take under two periods of its quota can still pass for a bat
 - **Four robots pinned to seven slots get 70% of the others' speed.** One turn of theirs needs 5.1 slots, so only one fits. Squeezing in a second gave them 88 to 98% of their share of slot time, but only 71 to 84% of the speed, since
   the two robots then take each other's slots. It was dropped. The mend is a sparser stride, which the scheduler does not have.
 - **Drawn fleets that recover slowly.** Four of the five seeds now pass, some perhaps by chance. In the last, 910845, no breaker is out: the slots take over a second to follow the robots to their relay.
+- **A quota of processor time.** One real run on crowded cores still ended with one slot, and was not traced. Six traced runs had no verdict of a batcher, and their limits fell to between 7 and 11, which four robots hardly feel.
