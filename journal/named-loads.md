@@ -37,6 +37,9 @@ Made-up frames prove, compile and time each size, but they share one task, and a
 joining, and the largest size must pass again with real frames, as after a new task. A fleet that starts with its servers now has all sizes
 after 7 s, where it took about 20. The price is that a restarted server stays out for about 4 s longer.
 
+**Open:** when a whole pool restarts, robots now stand for that time, where they used to get single calls at once. A server should join early if a relay
+has lost all its slots. `tests/known-bugs/relay/restarted-pool-proves-first.py` shows it.
+
 A size that crashes the model brings a new load, whose rehearsal would crash it again, and the server would never join. A new load
 therefore inherits the back-off of a crash.
 
