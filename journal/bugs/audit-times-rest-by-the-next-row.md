@@ -1,0 +1,10 @@
+# The audit timed a stop by the next row, and not by the wheels
+
+Area: audit. Status: fixed.
+
+**Found by** the search, on seeds 871069 and 871078, which the audit said broke P3 with stops of 308.6 and 300.08 ms.
+
+**Cause.** A base that brakes by itself has a row only every 20 ms. In the first run a keeper's board was killed at 0.008 rad/s, and its wheels rested at 290 ms.
+In the second, a timeout base rested at 286 ms, and the woken robot's zero came before the base's own row. The audit took each row's time for the time of rest.
+
+**Fix.** For every base, a rest that a row only confirms is timed from the speed and the brake of the row before. A model that had written neither the blend nor the keeper made the change.
