@@ -161,9 +161,12 @@ void TestRobot::send(const guard::Command& command) {
     broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
   }
   sent_at.emplace(report.tick, board_.now());
-  lost_ = command.source == guard::Source::kBrake &&
-          std::exchange(lost_brakes, lost_brakes / 2) % 2 == 1;
-  if (lost_) return;
+  told_.reset();
+  if (command.source == guard::Source::kBrake &&
+      std::exchange(lost_brakes, lost_brakes / 2) % 2 == 1) {
+    told_ = kNever;
+    return;
+  }
   motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s,
               board_.now() - decided_at_);
 }
@@ -173,11 +176,14 @@ void TestRobot::renew(const guard::Command& command) {
     broken_.push_back(fmt::format("no durable plan could renew for tick {}", command.tick));
   }
   renewed_at.emplace(command.tick, board_.now());
-  lost_ = loses_renewals;
-  if (!lost_) motors.take(board_.now(), command, local_stop, speed_limit_um_s, 0ms);
+  if (loses_renewals) {
+    told_ = tells_of_last_taken ? sent_at.rbegin()->second : kNever;
+    return;
+  }
+  motors.take(board_.now() + renewals_lag, command, local_stop, speed_limit_um_s, 0ms);
 }
 
-std::optional<Instant> TestRobot::left_at() { return lost_ ? std::optional(kNever) : std::nullopt; }
+std::optional<Instant> TestRobot::left_at() { return told_; }
 
 void TestRobot::finish_sync(Instant now) {
   synced_at_ = kNever;

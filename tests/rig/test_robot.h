@@ -60,7 +60,9 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   const guard::TickGrid grid;
   Motors motors;
   bool takes_renewals;
-  bool loses_renewals = false;  // And says so.
+  bool loses_renewals = false;       // And says so.
+  Duration renewals_lag{};           // They reach the wheels this long after the base says.
+  bool tells_of_last_taken = false;  // Its left_at() passes over a renewal that it lost.
   io::MemoryDisk disk;
   std::vector<log::Batch> synced;
   std::map<Tick, Instant> sent_at;
@@ -101,7 +103,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   Instant decided_at_;
   bool nudged_ = false;
   bool unsent_ = false;
-  bool lost_ = false;
+  std::optional<Instant> told_;  // By left_at().
   Duration send_delay_{};
   Instant frozen_until_;
   Instant next_frame_;

@@ -75,6 +75,26 @@ TEST_F(JoinTest, WithNoRenewalOrALostOneTheJoinSuitsABaseThatHasBraked) {
   EXPECT_THAT(pilot.refusals(), testing::Each(0));
 }
 
+TEST_F(JoinTest, ATimeFromBeforeARenewalDoesNotShowThatItArrived) {
+  robot.loses_renewals = robot.tells_of_last_taken = true;
+  drive(300us);
+  offer_next();
+  robot.freeze_before_sending(12ms);
+  EXPECT_EQ(speed_at(11, 13ms), 275'200);
+  EXPECT_EQ(robot.renewed_at.size(), 1);
+}
+
+TEST_F(JoinTest, ABaseMayBeATenthOfAMillisecondWrongAboutARenewalAtTheExpiry) {
+  robot.renewals_lag = 100us;
+  drive(20us);
+  run_to(10, 18'950us);
+  offer(plan(400ms, {1'000'000, 0}));
+  robot.freeze_before_sending(12ms);
+  EXPECT_LT(speed_at(11, 13ms), 280'000);
+  EXPECT_EQ(robot.renewed_at.size(), 1);
+  EXPECT_EQ(robot.motors.frames().size(), 2);
+}
+
 TEST_F(JoinTest, AfterARenewalNoStallOf12MsCostsThePlanOrATick) {
   for (const bool decided : {false, true}) {
     drive(300us);

@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 35;
+constexpr int kKinds = 37;
 
 class History : public Piloted {
  public:
@@ -122,6 +122,10 @@ class History : public Piloted {
         return brake_during_a_sync();
       case 34:
         return lose_commands_of_a_stop();
+      case 35:
+        return lose_a_blend();
+      case 36:
+        return upset_a_renewed_join();
       default:
         return offer(any_plan());
     }
@@ -189,6 +193,26 @@ class History : public Piloted {
     board.run_for(400ms);
     robot.lost_brakes = 0;
     robot.local_stop = false;
+  }
+
+  void lose_a_blend() {
+    drive_for(1s);
+    offer(plan(300ms - up_to(kTickPeriod)));
+    robot.lost_brakes = static_cast<std::uint32_t>(random_() & random_()) | 1;
+    board.run_for(limits_.expire_after + 100ms);
+    robot.lost_brakes = 0;
+  }
+
+  void upset_a_renewed_join() {
+    drive_for(up_to(1s));
+    const Instant captured = board.now() - 300ms + up_to(kTickPeriod);
+    offer(plan(board.now() - captured));
+    board.run_for(pilot.lease_end(captured) - 10ms - board.now());
+    offer(any_plan());
+    board.run_for(5ms);
+    constexpr std::array kRefusals{15, 16, 17, 24};
+    act(kRefusals[random_() % kRefusals.size()]);
+    random_.chance(0.5) ? robot.freeze_before_sending(up_to(45ms)) : freeze(up_to(70ms));
   }
 
   // No plan that was made before may drive once the Guard has heard of this.
