@@ -172,7 +172,11 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
   const std::optional<log::Image> image =
       TRY(log::ImageIndex::make(disk))
           .find(BootId{moment.boot.id()}, FrameNumber{moment.plan->frame()});
-  if (!image) return fail("that frame is not in the ring, which keeps the latest on the robot");
+  if (!image) {
+    return fail(
+        "that frame is not in the ring, which keeps the latest on the robot, and only some of "
+        "those under `images_gb_a_day`");
+  }
   TRY(save(path, image->jpeg()));
   const auto save_beside = [&](const std::string& name, const std::string& jpeg) -> Result<> {
     if (jpeg.empty() || name.find('/') != std::string::npos) return {};
