@@ -106,6 +106,12 @@ TEST(Bases, ACommandAfterAFreezeThatDoesNotBrake) {
   EXPECT_TRUE(breaks(run.audit(), kStops, "after a gap it did not brake"));
 }
 
+TEST(Bases, APlanThatGoesOnAfterAFreeze) {
+  Doctor run(with_freezes(kTimeout), "timeout");
+  after_a_gap(run)->source = Source::kPlan;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "after a gap it did not brake"));
+}
+
 TEST(Bases, ACommandAfterAFreezeThatBrakesForLongerThanItLasted) {
   Doctor run(with_freezes(kTimeout), "timeout");
   const auto row = after_a_gap(run);

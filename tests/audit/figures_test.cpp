@@ -266,12 +266,16 @@ TEST(Files, TheTablesGiveTheReportsFigures) {
 
   std::map<std::string, double> by_source;
   std::map<std::string, double> to_goal;
+  std::map<std::string, int> renewals;
   double metres = 0;
   for (const std::string& line : std::span(motors).subspan(1)) {
     std::vector<std::string> cell;
     boost::split(cell, line, boost::is_any_of(","));
     ASSERT_EQ(cell.size(), 11) << line;
-    if (cell[2].empty() && cell[7] == "plan") continue;  // A renewal.
+    if (cell[2].empty() && cell[7] == "plan") {
+      ++renewals[cell[0]];
+      continue;
+    }
     EXPECT_EQ(cell[2].empty(), cell[7] == "watchdog");
     if (cell[7] == "plan" || cell[7] == "brake") {
       const std::string logged = fmt::format("{},{},{},{},{},{},{},fake-1,", cell[0], cell[1],
@@ -285,6 +289,10 @@ TEST(Files, TheTablesGiveTheReportsFigures) {
     ++by_source["all"];
   }
   EXPECT_GT(by_source["watchdog"], 0);
+  for (const auto& [name, robot] : run.robots) {
+    EXPECT_EQ(renewals[name],
+              std::ranges::count(robot.renewals, false, &records::Motor::discarded));
+  }
   EXPECT_NEAR(metres, report.metres, 1e-6);
   EXPECT_DOUBLE_EQ(by_source["plan"] / by_source["all"], report.fresh_share);
 }

@@ -9,15 +9,23 @@ namespace {
 using records::Motor;
 using records::Source;
 
-// Plans come so late that many only just join.
-constexpr const char* kLatePlans = R"(expire_after_ms = 500
-[[faults]]
-at_s = 0
-kind = "link"
-target = "pickers"
-delay_ms = 135
-jitter_ms = 30
-)";
+// Plans come so late that some only just join. Which delay does that depends on the pacing.
+const std::string& late_plans() {
+  static const std::string found = [] {
+    for (int delay_ms = 135; delay_ms > 115; --delay_ms) {
+      std::string fault =
+          "expire_after_ms = 500\n[[faults]]\nat_s = 0\nkind = 'link'\ntarget = 'pickers'\n"
+          "jitter_ms = 30\ndelay_ms = " +
+          std::to_string(delay_ms);
+      if (!std::ranges::all_of(Doctor(fault).robot().renewals, &Motor::discarded)) return fault;
+    }
+    throw std::runtime_error("no lease was renewed");
+  }();
+  return found;
+}
+
+// Every lease expires 4 ms or more into a tick, whichever frame it is for.
+constexpr const char* kBlends = "expire_after_ms = 510\n";
 
 std::vector<Motor>::iterator a_blend(Doctor& run) {
   auto& rows = run.robot().motors;
@@ -32,9 +40,7 @@ std::vector<Motor>::iterator a_blend(Doctor& run) {
 }
 
 Motor& a_renewal(Doctor& run) {
-  const auto row = std::ranges::find(run.robot().renewals, false, &Motor::discarded);
-  if (row == run.robot().renewals.end()) throw std::runtime_error("no lease was renewed");
-  return *row;
+  return *std::ranges::find(run.robot().renewals, false, &Motor::discarded);
 }
 
 void age_frame(Doctor& run, FrameNumber frame, Duration by) {
@@ -42,34 +48,37 @@ void age_frame(Doctor& run, FrameNumber frame, Duration by) {
 }
 
 TEST(Joins, TheTrueRecordsHaveBothAndBreakNothing) {
-  Doctor run(kLatePlans);
-  EXPECT_NO_THROW(a_blend(run));
-  EXPECT_NO_THROW(a_renewal(run));
-  EXPECT_EQ(run.audit().broken_promises, 0);
-  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+  Doctor blends(kBlends);
+  Doctor renews(late_plans());
+  EXPECT_NO_THROW(a_blend(blends));
+  EXPECT_NO_THROW(a_renewal(renews));
+  for (Doctor* run : {&blends, &renews}) {
+    EXPECT_EQ(run->audit().broken_promises, 0);
+    EXPECT_EQ(audit_logs({run->dir() / "logs"}).value().broken_promises, 0);
+  }
 }
 
 TEST(Joins, ABlendThatIsFasterThanABrakeFromTheExpiry) {
-  Doctor run(kLatePlans);
+  Doctor run(kBlends);
   a_blend(run)->velocity.linear_um_s += 10;
   EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
 }
 
 TEST(Joins, ABlendForLongerThanTheCameraAllows) {
-  Doctor run(kLatePlans);
+  Doctor run(kBlends);
   age_frame(run, a_blend(run)->frame, 100us);
   EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
 }
 
 TEST(Joins, ASecondBlendInOneStop) {
-  Doctor run(kLatePlans);
+  Doctor run(kBlends);
   const auto row = a_blend(run);
   row[1].velocity.linear_um_s = 2 * row->velocity.linear_um_s - row[-1].velocity.linear_um_s;
   EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
 }
 
 TEST(Joins, ABlendThatTheLogDoesNotState) {
-  Doctor run(kLatePlans);
+  Doctor run(kBlends);
   run.change_log([](log::Record& record) {
     if (record.schedule().blend_us() > 0) record.mutable_schedule()->set_blend_us(1);
   });
@@ -78,39 +87,46 @@ TEST(Joins, ABlendThatTheLogDoesNotState) {
 }
 
 TEST(Joins, ARenewalThatChangesTheSpeed) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   a_renewal(run).velocity.angular_urad_s += 1;
   EXPECT_TRUE(breaks(run.audit(), kBounded, "does not repeat"));
 }
 
 TEST(Joins, ARenewalThatABrakingBaseTook) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   const Motor& row = a_renewal(run);
   std::ranges::find(run.robot().motors, row.tick - 1, &Motor::tick)->valid_until = row.sent - 5us;
   EXPECT_TRUE(breaks(run.audit(), kBounded, "had begun to brake"));
 }
 
+TEST(Joins, ARenewalThatDrawsABrakeOut) {
+  Doctor run(late_plans());
+  const Tick before = a_renewal(run).tick - 1;
+  std::ranges::find(run.robot().motors, before, &Motor::tick)->source = Source::kBrake;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "draws a brake out"));
+}
+
 TEST(Joins, ARenewalThatHoldsTooLong) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   a_renewal(run).valid_until += 1ms;
   EXPECT_TRUE(breaks(run.audit(), kStops, "holds past"));
 }
 
 TEST(Joins, ARenewalForThePlanThatIsEnding) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   Motor& row = a_renewal(run);
   row.frame = std::ranges::find(run.robot().motors, row.tick - 1, &Motor::tick)->frame;
   EXPECT_TRUE(breaks(run.audit(), kOrdered, "not for a newer plan"));
 }
 
 TEST(Joins, ARenewalForAStaleFrame) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   age_frame(run, a_renewal(run).frame, 400ms);
   EXPECT_TRUE(breaks(run.audit(), kFresh, "not covered by a fresh plan"));
 }
 
 TEST(Joins, ARenewalThatNoScheduleAllows) {
-  Doctor run(kLatePlans);
+  Doctor run(late_plans());
   run.change_log([](log::Record& record) {
     if (record.has_schedule()) record.mutable_schedule()->clear_renews();
   });

@@ -143,6 +143,8 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
     lease_end_ = std::min(lease_expires_, grid_.start_of(command.tick));
   }
   const Velocity wheels = speed(now);
+  require(!sat_out || command.source != Source::kPlan || wheels == Velocity{}, "P3 after a freeze",
+          command);
   const Velocity from = ticks == 1 || sat_out ? held_ : wheels;
   const Velocity to = command.velocity;
   const Duration most = sat_out ? ticks * kTickPeriod : kTickPeriod;

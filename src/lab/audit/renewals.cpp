@@ -25,6 +25,9 @@ void check_renewal(const Evidence& evidence, const records::Motor& last, FrameNu
   } else if (!limits.base.is_keeper() && arrived > last.valid_until) {
     breach(kBounded, "reached a base that had begun to brake");
   }
+  if (!limits.base.is_keeper() && last.source != records::Source::kPlan) {
+    breach(kStops, "draws a brake out");
+  }
   if (row.valid_until > evidence.tick_start(row.boot, row.tick + 1) + limits.base.lag) {
     breach(kStops, "holds past the end of the next tick");
   }
