@@ -105,6 +105,7 @@ class ControlRoom:
         self.orders.lift(trial["id"], why="the trial is over")
         self.wait_until(f"{CANARY} is pinned to nav-1 again",
                         lambda robots: robots[CANARY]["pinned_version"] == "nav-1")
+        self.see_it_drive(CANARY, f"{CANARY} drives on nav-1 again")
 
     def end_the_shift(self) -> None:
         self.wait_until(f"{DIVERTED} has seen to a spill, and is on its last task",

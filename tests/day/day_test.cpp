@@ -71,9 +71,9 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   int status = 0;
   const auto hold_ups = hold_ups_during([&] { status = std::system(command.c_str()); });
   const std::string text = test::text_of(output);
-  ASSERT_THAT(text, AllOf(HasSubstr("all 30 tasks are done"), HasSubstr("pinned to nav-1 again"),
-                          HasSubstr("the drill is over"), HasSubstr("all have signed off"),
-                          HasSubstr("P5 Logs every command")));
+  ASSERT_THAT(text, AllOf(HasSubstr("all 30 tasks are done"), HasSubstr("drives on nav-1 again"),
+                          HasSubstr("10 robots stand for a drill"), HasSubstr("the drill is over"),
+                          HasSubstr("all have signed off"), HasSubstr("P5 Logs every command")));
   EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
   expect_every_promise_kept(day + "/logs", hold_ups);
 

@@ -50,6 +50,7 @@ TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
       text += outage(nodes == keeper ? "power_loss" : "wipe", nodes, 7, 1);
     }
     const sim::Simulated run(text);
+    EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()).value(), "") << keeper;
     EXPECT_FALSE(drove(run, 0, 5100ms, 24s)) << keeper;
     // With its own disk alone, a relay cannot tell that it has missed nothing.
     EXPECT_EQ(drove(run, 5, 8s, 16s), keeper != "relays:0") << keeper;

@@ -20,6 +20,7 @@ constexpr Duration kNotYet = Duration::max();
 // For two sound nodes to link up and tell each other what they know.
 constexpr Duration kTimeToTell = 4s;
 constexpr Duration kTimeToBrake = 300ms;
+constexpr Tick kTicksToSave = 1;
 
 // What an operator did, and was told.
 struct Told {
@@ -47,6 +48,8 @@ struct Told {
 struct Logged {
   BootId boot{};
   Duration from{};
+  Tick after = 0;  // It began after this tick's command.
+  Tick until = 0;  // The log shows that it lasted to this tick. A crash may have lost its end.
   std::map<std::string, log::Orders::Order> by_giver;
 };
 
@@ -56,10 +59,11 @@ class OrdersInLog final : public log::Visitor {
 
   void on_record(const log::Record& record) override {
     if (record.has_boot()) boot_ = record.boot();
+    if (!record.has_boot() && !spells.empty()) spells.back().until = record.tick();
     if (!record.has_boot() && !record.has_orders()) return;
-    // It happened after that tick's command, and before the next tick.
     const Instant at(Duration(boot_.tick_origin_us()) + (record.tick() + 1) * kTickPeriod - 1ms);
-    Logged& spell = spells.emplace_back(Logged{BootId{boot_.id()}, robot_.clock.reaches(at)});
+    Logged& spell =
+        spells.emplace_back(Logged{BootId{boot_.id()}, robot_.clock.reaches(at), record.tick()});
     for (const auto& order : record.orders().orders()) spell.by_giver[order.by()] = order;
   }
 
@@ -115,12 +119,16 @@ class OrderJudge {
     const records::RobotRecords& records;
     const std::vector<Logged>& spells;
 
-    [[nodiscard]] const log::Orders::Order* logged(BootId boot, Duration at) const {
+    // Null unless the robot surely had the order so long before that row.
+    [[nodiscard]] const log::Orders::Order* logged(const records::Motor& row,
+                                                   Duration before = 0s) const {
       const log::Orders::Order* found = nullptr;
+      const Tick tick = row.tick - before / kTickPeriod;
       for (const Logged& spell : spells) {
-        if (spell.boot != boot || spell.from > at) continue;
+        if (spell.boot != row.boot || spell.after >= tick) continue;
         const auto order = spell.by_giver.find(told.giver);
-        found = order == spell.by_giver.end() ? nullptr : &order->second;
+        const bool may_be_lifted = tick > spell.until && row.at >= told.lifting;
+        found = order == spell.by_giver.end() || may_be_lifted ? nullptr : &order->second;
       }
       return found;
     }
@@ -190,9 +198,16 @@ class OrderJudge {
     });
   }
 
+  // Whether the robot must still know, in that boot, what it knew in an earlier spell.
+  [[nodiscard]] bool remembers(const Case& one, const Logged& spell, BootId boot,
+                               Duration at) const {
+    return spell.boot == boot || (spell.from < at && spell.until > spell.after + kTicksToSave &&
+                                  !was_wiped(one.robot, {spell.from, at}));
+  }
+
   void check_only_a_lift_ends_it(const Case& one) {
     const Logged* last = nullptr;
-    bool ended = false;
+    const Logged* ended = nullptr;
     for (const Logged& spell : one.spells) {
       const bool same_boot = last != nullptr && last->boot == spell.boot;
       const bool has = spell.by_giver.contains(one.told.giver);
@@ -201,10 +216,11 @@ class OrderJudge {
       expect(!has || one.told.order->target.contains(one.robot), one, spell.from,
              "another's order");
       if (!one.told.binds_everywhere()) continue;
-      ended = same_boot && (ended || drops);
+      if (drops) ended = &spell;
       expect(!drops || spell.from + 2ms >= one.told.lifting, one, spell.from,
              "order ended with no lift");
-      expect(!ended || !has, one, spell.from, "lifted order came back");
+      expect(!has || ended == nullptr || !remembers(one, *ended, spell.boot, spell.from), one,
+             spell.from, "lifted order came back");
     }
   }
 
@@ -217,24 +233,39 @@ class OrderJudge {
 
   void check_motors(const Case& one) {
     const Told& told = one.told;
-    const lab::Node& robot = scenario_.nodes[one.robot];
     const records::Motor* last = nullptr;
+    const records::Motor* planned = nullptr;
     for (const records::Motor& row : one.records.motors) {
-      if (row.source != records::Source::kPlan || row.discarded || row.between_ticks) continue;
-      // Whether the robot has had the order for so long, and was not frozen meanwhile.
-      const auto has_had_it = [&](Duration time) {
-        return row.at < told.lifting && !run_.frozen(robot.name, {row.at - time, row.at}) &&
-               one.logged(row.boot, robot.clock.reaches(row.sent - time)) != nullptr &&
-               one.logged(row.boot, robot.clock.reaches(row.sent)) != nullptr;
-      };
-      expect(told.order->verb != Verb::kHold || !has_had_it(kTickPeriod), one, row.at,
-             "hold ignored");
-      expect(told.order->verb != Verb::kLimit || !has_had_it(kTimeToBrake) ||
-                 std::abs(row.velocity.linear_um_s) <= told.order->to_um_s,
-             one, row.at, "limit ignored");
-      const bool starts = last == nullptr || last->boot != row.boot || last->frame != row.frame;
+      if (row.source == records::Source::kWatchdog || row.discarded || row.between_ticks) continue;
+      if (last != nullptr && one.logged(row) != nullptr) check_obedience(one, *last, row);
       last = &row;
-      if (starts && told.surely_binds(one.robot) && told.stands(row.at)) check_start(one, row);
+      if (row.source != records::Source::kPlan) continue;
+      const bool starts =
+          planned == nullptr || planned->boot != row.boot || planned->frame != row.frame;
+      planned = &row;
+      if (!starts || !told.binds_everywhere() || row.at >= told.lifting) continue;
+      const auto had_it = [&](const Logged& spell) {
+        return spell.boot != row.boot && spell.by_giver.contains(told.giver) &&
+               remembers(one, spell, row.boot, row.at);
+      };
+      expect(one.logged(row) != nullptr || std::ranges::none_of(one.spells, had_it), one, row.at,
+             "a restart lifted the order");
+      if (told.surely_binds(one.robot) && told.stands(row.at)) check_start(one, row);
+    }
+  }
+
+  // From its next tick, a robot slows until it keeps to the order.
+  void check_obedience(const Case& one, const records::Motor& last, const records::Motor& row) {
+    const lab::Order& order = *one.told.order;
+    const bool may_be_braking = one.logged(row, kTimeToBrake) == nullptr;
+    const bool is_planned = row.source == records::Source::kPlan;
+    const auto um_s = std::abs(row.velocity.linear_um_s);
+    if (order.verb == Verb::kHold) {
+      expect(!is_planned && (row.velocity == Velocity{} || may_be_braking), one, row.at,
+             "hold ignored");
+    } else if (order.verb == Verb::kLimit && um_s > order.to_um_s) {
+      expect(may_be_braking && um_s < std::abs(last.velocity.linear_um_s), one, row.at,
+             "limit ignored");
     }
   }
 
@@ -242,7 +273,7 @@ class OrderJudge {
     const Told& told = one.told;
     const records::Plan* plan = Case::find(one.records.plans, row);
     if (plan == nullptr || !had_to_know(one, *plan)) return;
-    const log::Orders::Order* logged = one.logged(row.boot, row.at);
+    const log::Orders::Order* logged = one.logged(row);
     expect(logged != nullptr, one, row.at, "drove before it had the order");
     if (logged == nullptr) return;
     expect(logged->id() == told.id && !logged->why().empty(), one, row.at, "order logged wrongly");
