@@ -62,7 +62,8 @@ void add_order(CLI::App& app) {
   order.require_subcommand(1);
   order.footer(
       "A hold is not an emergency stop. The exit status is 0 if the order is durable, 5 if it is "
-      "not, and 4 if it is, but --wait has not seen every robot obey.");
+      "not, and 4 if it is, but --wait has not seen every robot obey.\n\nExample:\n  "
+      "leash order hold --all --why spill --wait --relay 10.0.0.7:7300 --key night-shift.key");
   const auto flags = std::make_shared<OrderFlags>();
   const auto add_verb = [&](const std::string& name, const std::string& summary,
                             std::string_view example,

@@ -172,6 +172,9 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
   // It must outrank every model that is in force.
   const Round before = call->run({.site = order.robots().site()});
   if (!all_caught_up(before)) return reply_to_no_change(before);
+  // The clock ranks it above those that only a robot from elsewhere, or a relay that is cut off,
+  // has.
+  order.set_rank(std::max<std::int64_t>(0, order.given().unix_ms()));
   std::set<std::string> served;
   for (const Findings& site : before.sites) {
     served.insert(site.versions.begin(), site.versions.end());

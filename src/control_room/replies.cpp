@@ -124,6 +124,17 @@ std::string excuse_of(const Answering& robot) {
                      robot.silent_ms() / 1e3);
 }
 
+std::string uncounted_at(const orders::Findings& site) {
+  std::vector<std::string> names;
+  for (const std::string& relay : site.relays_not_counted()) names.push_back(name_at(site, relay));
+  if (!site.caught_up) {
+    names = {site.relays.empty() && !site.site.empty() ? site.site
+                                                       : "relays that have not caught up"};
+  }
+  if (names.empty()) return {};
+  return fmt::format("Robots of {} are not counted, and MAY NOT OBEY.\n", fmt::join(names, ", "));
+}
+
 void add_roll_call(const Round& round, Reply& reply, Json& json) {
   Json obeying = Json::array();
   Json others = Json::array();
@@ -138,7 +149,8 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
       others.push_back({{"robot", name}, {"why", excuse_of(robot)}});
       named += fmt::format("  {}: {}\n", name, excuse_of(robot));
     }
-    if (!round.errand.wait || site.relays.empty() || site.all_obey()) continue;
+    if (!round.errand.wait || site.all_obey(*round.errand.give)) continue;
+    named += uncounted_at(site);
     const Complaints complaints{reply, site};
     complaints.add(Reply::Outcome::kNotObeyed, "not every robot is known to obey");
     complaints.name(site.unreached, "these relays cannot be asked from here about their robots");
@@ -164,6 +176,9 @@ Reply reply_to_change(const Round& round) {
   for (const orders::Findings& site : round.sites) {
     const Complaints complaints{reply, site};
     if (complaints.check_reach(round)) check_durable(complaints);
+    if (round.sites.size() > 1 && site.relays.empty()) {
+      complaints.add({}, "it will NOT arrive by itself. Repeat the command when the site is back");
+    }
     for (const std::string& relay : site.relays_that_are(Holder::SAVED)) {
       saved.push_back(name_at(site, relay));
     }
@@ -222,7 +237,8 @@ Reply reply_to_list(const Round& reading) {
     if (sites.empty() || sites.front().empty()) continue;
     json["in_force_at"] = sites;
     if (sites.size() < reading.sites.size() && entry.order().robots().site().empty()) {
-      reply.text += fmt::format("  in force only at {}\n", fmt::join(sites, ", "));
+      reply.text += fmt::format("  in force only at {}. Sites pass on neither orders nor lifts\n",
+                                fmt::join(sites, ", "));
     }
   }
   if (all.empty() && reply.outcome == Reply::Outcome::kWell) reply.text = "No order is in force.\n";

@@ -252,8 +252,7 @@ Json region_json(const Region& region) {
   Json json = {{"verdict", json_of(region.findings().front())}};
   for (const Finding& finding : region.findings()) json["findings"].push_back(json_of(finding));
   for (const SiteSums& site : region.sites()) json["sites"].push_back(json_of(site));
-  json["orders"] = Json::array();
-  for (const SiteSums& site : region.sites()) add_sites_orders(*site.fleet, json["orders"]);
+  json["orders"] = orders_json(region);
   json["pools"] = pools_json(region.pools());
   return json;
 }

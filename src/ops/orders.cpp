@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
+#include <set>
+#include <utility>
 
 #include "orders/order.h"
 
@@ -11,17 +14,39 @@ namespace leash::ops {
 namespace {
 
 constexpr int kDisobedientNamed = 10;
+constexpr std::uint64_t kCatchesUpWithinMs = 5000;
 
 struct InForce {
   const wire::Order* order = nullptr;
   std::size_t obeying = 0;
   std::vector<std::string> others;
+  std::set<std::string> lacking;  // Relays that steer without it.
 };
+
+// A relay says nothing of an order that it lacks, so its robots are counted here.
+void add_robots_of_lacking_relays(const Overview& fleet, InForce& one) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    const wire::Telemetry& told = robot.state.telemetry();
+    if (one.lacking.contains(robot.relay) && !robot.state.has_sign_off() &&
+        orders::selects(*one.order, name) &&
+        orders::reaches(*one.order, orders::position_in(std::array{told.x_m(), told.y_m()}))) {
+      one.others.push_back(as_text(name));
+    }
+  }
+}
 
 std::vector<InForce> in_force(const Overview& fleet) {
   std::map<std::string, InForce> by_id;
+  std::set<std::string> steering;
   for (const RelayState& relay : fleet.states.relays()) {
-    for (const wire::Order& order : relay.orders()) by_id[orders::id_text(order)].order = &order;
+    if (!relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) steering.insert(relay.name());
+  }
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const wire::Order& order : relay.orders()) {
+      InForce& one = by_id[orders::id_text(order)];
+      if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
+      one.lacking.erase(relay.name());
+    }
   }
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (robot.state.has_sign_off()) continue;
@@ -30,6 +55,7 @@ std::vector<InForce> in_force(const Overview& fleet) {
   }
   std::vector<InForce> all;
   for (InForce& one : std::views::values(by_id)) {
+    if (!one.lacking.empty()) add_robots_of_lacking_relays(fleet, one);
     if (one.order != nullptr) all.push_back(std::move(one));
   }
   std::ranges::stable_sort(all, {},
@@ -53,11 +79,12 @@ void add_orders(const relay::OrdersView& orders, RelayState& state) {
 
 Json orders_json(const Overview& fleet) {
   Json list = Json::array();
-  for (const auto& [order, obeying, others] : in_force(fleet)) {
+  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
     list.push_back({{"id", orders::id_text(*order)},
                     {"verb", orders::verb_of(*order)},
                     {"what", as_text(orders::describe_action(*order))},
                     {"whom", as_text(orders::describe_robots(*order))},
+                    {"site", as_text(order->robots().site())},
                     {"by", as_text(order->given().by())},
                     {"why", as_text(order->given().why())},
                     {"unix_s", order->given().unix_ms() / 1000},
@@ -68,18 +95,30 @@ Json orders_json(const Overview& fleet) {
   return list;
 }
 
-void add_sites_orders(const Overview& site, Json& region_orders) {
-  for (const Json& order : orders_json(site)) {
-    const auto known = std::find_if(region_orders.begin(), region_orders.end(),
-                                    [&](const Json& one) { return one["id"] == order["id"]; });
-    if (known == region_orders.end()) {
-      region_orders.push_back(order);
-      continue;
-    }
-    for (const char* count : {"obeying", "not_obeying"}) {
-      (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
+Json orders_json(const Region& region) {
+  Json all = Json::array();
+  for (const SiteSums& site : region.sites()) {
+    for (const Json& order : orders_json(*site.fleet)) {
+      const auto known = std::find_if(all.begin(), all.end(),
+                                      [&](const Json& one) { return one["id"] == order["id"]; });
+      if (known == all.end()) {
+        all.emplace_back(order)["in_force_at"].push_back(site.name);
+        continue;
+      }
+      (*known)["in_force_at"].push_back(site.name);
+      for (const char* count : {"obeying", "not_obeying"}) {
+        (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
+      }
     }
   }
+  for (Json& order : all) {
+    const std::set<std::string> sites = order["in_force_at"];
+    if (sites.size() == region.sites().size() || !order["site"].get<std::string>().empty())
+      continue;
+    order["whom"] =
+        fmt::format("{}, but ONLY at {}", order["whom"].get<std::string>(), fmt::join(sites, ", "));
+  }
+  return all;
 }
 
 std::string orders_text(const Json& orders) {
@@ -95,7 +134,6 @@ std::string orders_text(const Json& orders) {
 }
 
 std::vector<Finding> judge_orders(const Overview& fleet) {
-  constexpr std::uint64_t kCatchesUpWithinMs = 5000;
   const bool none_steers = std::ranges::all_of(fleet.states.relays(), &RelayState::catching_up);
   std::vector<Finding> findings;
   for (const RelayState& relay : fleet.states.relays()) {
@@ -114,7 +152,15 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
            fmt::format("{} cannot save orders: {}.", name, as_text(relay.orders_unsaved()))});
     }
   }
-  for (const auto& [order, obeying, others] : in_force(fleet)) {
+  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
+    if (!lacking.empty()) {
+      findings.push_back(
+          {Level::kWarning, "orders_differ",
+           fmt::format("Order {} ({}) is not in force at {}. The relays are cut off from each "
+                       "other, or some run 0.4.0.",
+                       orders::id_text(*order), as_text(orders::describe_action(*order)),
+                       as_text(first_of({lacking.begin(), lacking.end()})))});
+    }
     if (others.empty()) continue;
     findings.push_back(
         {Level::kWarning, "order_not_obeyed",

@@ -8,7 +8,7 @@ namespace leash::ops {
 void add_orders(const relay::OrdersView& orders, RelayState& state);
 // Those in force at any relay, the oldest first, with the robots that they bind.
 Json orders_json(const Overview& fleet);
-void add_sites_orders(const Overview& site, Json& region_orders);
+Json orders_json(const Region& region);
 std::string orders_text(const Json& orders);
 std::vector<Finding> judge_orders(const Overview& fleet);
 

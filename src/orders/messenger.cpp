@@ -43,8 +43,19 @@ bool Findings::durable() const {
   return relays_that_are(Holder::SAVED).size() >= (relays.size() == 1 ? 1 : 2);
 }
 
-bool Findings::all_obey() const {
-  return !relays.empty() && unreached.empty() && relays_that_are(Holder::TOO_OLD).empty() &&
+// A relay that nobody hears may be dead, or cut off with robots and servers of its own.
+std::vector<std::string> Findings::relays_not_counted() const {
+  std::vector<std::string> names = unreached;
+  for (const auto& [name, state] : relays) {
+    if (state < Holder::UNSAVED) names.push_back(name);
+  }
+  return names;
+}
+
+bool Findings::all_obey(const wire::Order& order) const {
+  // It is only for robots that these relays have just named.
+  const bool clears = order.kind() == wire::Order::CLEAR;
+  return !relays.empty() && (clears || (caught_up && relays_not_counted().empty())) &&
          std::ranges::all_of(std::views::values(robots),
                              [](const Robot& robot) { return robot.state() == Robot::OBEYS; });
 }
@@ -246,7 +257,7 @@ bool Messenger::is_settled(Instant now, const std::string& site) const {
   const bool all_heard = waited || found.unreached.empty();
   if (found.refused || !(errand_.give || errand_.lift)) return all_heard && found.caught_up;
   return found.durable() && (waited || found.relays_that_are(Findings::Holder::UNSAVED).empty()) &&
-         (!errand_.wait || found.all_obey());
+         (!errand_.wait || found.all_obey(*errand_.give));
 }
 
 }  // namespace leash::orders

@@ -46,7 +46,9 @@ struct Findings {
   [[nodiscard]] std::vector<std::string> relays_that_are(Holder::State state) const;
   // The order or lift is on two relays' disks, or on that of the only relay.
   [[nodiscard]] bool durable() const;
-  [[nodiscard]] bool all_obey() const;
+  // Those that may steer robots which are not in `robots`.
+  [[nodiscard]] std::vector<std::string> relays_not_counted() const;
+  [[nodiscard]] bool all_obey(const wire::Order& order) const;
 };
 
 class Messenger final : public wire::Node {

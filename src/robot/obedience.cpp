@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "orders/margin.h"
 
 namespace leash::robot {
 namespace {
@@ -67,10 +68,13 @@ void Obedience::select(Instant now) {
 
 void Obedience::review(Instant now) {
   const auto id = [](const wire::Order& order) { return orders::id_of(order); };
-  auto here = std::views::filter(
-      selected_, [this](const wire::Order& order) { return orders::reaches(order, position_); });
+  auto here = std::views::filter(selected_, [&](const wire::Order& order) {
+    return orders::reaches(order, position_) ||
+           (std::ranges::binary_search(binding_, id(order), {}, id) &&
+            orders::keeps(order, position_));
+  });
   if (std::ranges::equal(here, binding_, {}, id, id)) return;
-  binding_.assign(here.begin(), here.end());
+  binding_ = std::vector(here.begin(), here.end());
   options_.restrain([this](orders::Set& set) { restrain(set); });
 
   log::Orders record;

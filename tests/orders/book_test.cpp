@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "orders/carrier.h"
+#include "orders/margin.h"
 
 namespace leash::orders {
 namespace {
@@ -101,8 +102,12 @@ TEST(Order, ReachesItsAreaItsEdgeAndAnUnknownPosition) {
     EXPECT_TRUE(reaches(bend, inside));
   }
   for (const Position outside : {Position{2, 2}, {-1, 1}, {5, 0}, {-1, 4}}) {
-    EXPECT_FALSE(reaches(bend, outside));
+    EXPECT_FALSE(reaches(bend, outside) || keeps(bend, outside));
   }
+  for (const Position near : {Position{4.1, 1.1}, {-0.19, 2}, {2, 1.19}}) {
+    EXPECT_TRUE(keeps(bend, near) && !reaches(bend, near));
+  }
+  EXPECT_FALSE(keeps(bend, Position{4.15, 1.15}));
   EXPECT_TRUE(reaches(bend, position_in({})));
   EXPECT_TRUE(reaches(bend, position_in(std::array{9.F, NAN})));
 }

@@ -96,6 +96,35 @@ TEST_F(Orders, AreNotConfirmedAloneByARelayThatRemembersAnother) {
   EXPECT_FALSE(view("a").catching_up);
 }
 
+TEST_F(Orders, AreNotConfirmedAloneByARelayThatAnotherHasYetToDial) {
+  start("a", {});
+  board_.after(2s, [this] { start("c", {"a"}); });
+  EXPECT_THAT(run({.give = hold()}).relays_that_are(Holder::SAVED), ElementsAre("a", "c"));
+}
+
+TEST_F(Orders, AreNotListedByAWipedRelayBeforeTheOthersCanHaveFoundIt) {
+  start("a", {});
+  start("c", {"a"});
+  ASSERT_TRUE(run({.give = hold()}).durable());
+  for (Duration down = 0s; down < 30s; down += 1100ms) {
+    hosts_["a"].port->unplug();
+    board_.run_for(down);
+    hosts_["a"].disk.Clear();
+    start("a", {});
+    EXPECT_EQ(run({}).book.orders().size(), 1);
+  }
+}
+
+TEST_F(Orders, AreNotSaidToBeObeyedWhileARelayIsNotHeard) {
+  for (const char* name : {"a", "b", "c"}) start(name, {"a", "b", "c"});
+  const orders::Errand errand{.give = hold(), .roll_call = hold(), .wait = true};
+  EXPECT_TRUE(run(errand).all_obey(hold()));
+  hosts_["c"].port->unplug();
+  const orders::Findings found = run(errand);
+  EXPECT_TRUE(found.durable() && !found.all_obey(hold()));
+  EXPECT_THAT(found.relays_not_counted(), ElementsAre("c"));
+}
+
 TEST_F(Orders, ReachARelayThatJoinsLaterWithTheirHistory) {
   start("a", {});
   EXPECT_TRUE(run({.give = hold()}).durable());

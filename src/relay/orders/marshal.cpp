@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "orders/margin.h"
+
 namespace leash::relay {
 namespace {
 
@@ -16,8 +18,12 @@ constexpr Duration kMissedFor = 10min;
 // A plan that left just before a hold has begun to drive by then, or never will.
 constexpr Duration kLastPlanStarts = 500ms;
 
+bool is_within(const RobotOrders& robot, const wire::Order& order) {
+  return (robot.held ? orders::keeps : orders::reaches)(order, robot.position);
+}
+
 bool is_bound(const RobotLink& robot, const wire::Order& order) {
-  return robot.orders.slowing || orders::reaches(order, robot.orders.position);
+  return robot.orders.slowing || is_within(robot.orders, order);
 }
 
 }  // namespace
@@ -66,8 +72,7 @@ void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer
 }
 
 void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& news) {
-  replica_.on_news(now, server.orders, news);
-  replica_.on_mark(server.orders, news.mark());
+  replica_.on_server_news(now, server.orders, news);
   follow(now);
 }
 
@@ -87,7 +92,7 @@ void Marshal::review(RobotLink& robot) const {
     }
   }
   const auto holds_it_there = [&](const wire::Order& order) {
-    return orders::holds(order) && orders::reaches(order, own.position) && is_for_it(order);
+    return orders::holds(order) && is_within(own, order) && is_for_it(order);
   };
   own.held = own.held_anywhere || own.says_held ||
              (!own.speaks && own.held_in_areas &&

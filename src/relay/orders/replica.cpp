@@ -14,6 +14,7 @@ constexpr int kMostEditions = 4;
 constexpr Duration kPeerSilence = 3s;
 // Time for the relays, and then for all robots and servers that are running, to speak.
 constexpr Duration kWitnessesWait = 2s;
+constexpr Duration kTimeToBeFound = 3s;
 constexpr Duration kRetiredAfter = 24h;
 
 }  // namespace
@@ -22,8 +23,12 @@ bool Replica::Peer::is_here(Instant now) const {
   return link != LinkId{} && now - heard < kPeerSilence;
 }
 
-Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh)
-    : name_(std::move(name)), options_(std::move(options)), mesh_(mesh) {
+Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh, bool has_seeds)
+    : name_(std::move(name)),
+      options_(std::move(options)),
+      mesh_(mesh),
+      found_by_(now + kTimeToBeFound),
+      has_seeds_(has_seeds) {
   const wire::Kept kept = std::exchange(options_.kept, {});
   history_.merge(kept.history());
   for (const wire::Kept::Site& site : kept.sites()) take(now, site.edition());
@@ -199,6 +204,13 @@ void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& new
   review(now);
 }
 
+void Replica::on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news) {
+  on_news(now, server, news);
+  on_mark(server, news.mark());
+  has_trace_ |= !news.editions().empty() && !options_.is_genuine(news.editions(0));
+  review(now);
+}
+
 void Replica::serve(Instant now, OrderParty& party, wire::Channel& channel) {
   // Each link gets each edition once, for its seal and its relays' names.
   const bool is_owed =
@@ -223,13 +235,15 @@ void Replica::review(Instant now) {
   if (behind && quiet_since_ != kNever) quiet_since_ = now;
   const bool strict = options_.catch_up == CatchUp::kRelays;
   const bool alone = options_.catch_up == CatchUp::kAlone || (heard_all && peers_.empty());
-  const bool needs_nobody = alone || ((book_.empty() || began_here_) && !strict);
+  const bool needs_nobody = alone || ((book_.empty() || began_here_) && !strict && !has_trace_);
   const bool waited = quiet_since_ < now - kWitnessesWait;
   sure_ = vouched || (heard_all && !peers_.empty()) ||
           (waited && (needs_nobody || (has_witness_ && !strict)));
   steers_ = sure_ || (needs_nobody && !behind);
   if (sure_) publish();
 }
+
+bool Replica::knows_the_orders(Instant now) const { return steers_ && (sure_ || now >= found_by_); }
 
 // A relay that is alone forgets nobody, or it would come to confirm orders from one disk.
 void Replica::forget_old_peers(Instant now) {
@@ -259,7 +273,10 @@ std::vector<Holder> Replica::holders(Instant now, BookVersion version) const {
   const auto state_of = [&](std::uint64_t saved) {
     return version_of(saved) >= version ? Holder::SAVED : Holder::UNSAVED;
   };
-  all[name_].set_state(state_of(saved_));
+  // With no `relays` in its config, it learns of the others only when they dial it.
+  const bool may_not_be_alone =
+      !has_seeds_ && peers_.empty() && now < found_by_ && options_.catch_up != CatchUp::kAlone;
+  all[name_].set_state(may_not_be_alone ? Holder::UNSAVED : state_of(saved_));
   bool all_here = true;
   for (const auto& [name, peer] : peers_) {
     const bool is_here = peer.is_here(now);

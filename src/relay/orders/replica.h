@@ -16,7 +16,7 @@ namespace leash::relay {
 
 class Replica {
  public:
-  Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh);
+  Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh, bool has_seeds);
 
   void give(Instant now, const wire::Order& order);
   void lift(Instant now, const wire::History::Entry& entry);
@@ -30,6 +30,7 @@ class Replica {
   bool on_mark(OrderParty& party, const wire::OrderMark& mark);
   void on_server_heard(Instant now, const OrderParty& server);
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
+  void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
   void serve(Instant now, OrderParty& party, wire::Channel& channel);
 
   void on_saved(std::uint64_t digest, const Result<>& saved);
@@ -38,6 +39,9 @@ class Replica {
   void maintain(Instant now);
 
   [[nodiscard]] bool steers() const { return steers_; }
+  // Whether it may tell an operator that its book, or its list of robots, is the whole truth.
+  [[nodiscard]] bool knows_the_orders(Instant now) const;
+  [[nodiscard]] bool knows_the_robots(Instant now) const { return now >= found_by_; }
   [[nodiscard]] const orders::Book& book() const { return book_; }
   [[nodiscard]] const orders::History& history() const { return history_; }
   [[nodiscard]] BookVersion version() const { return version_; }
@@ -78,6 +82,8 @@ class Replica {
   const std::string name_;
   OrderOptions options_;
   Mesh& mesh_;
+  const Instant found_by_;  // Each running node that dials this relay has reached it by then.
+  const bool has_seeds_;
   orders::Book book_;
   orders::History history_;
   BookVersion version_ = 0;
@@ -94,6 +100,7 @@ class Replica {
   bool sure_ = false;  // It has caught up, for good.
   bool steers_ = false;
   bool began_here_ = false;       // It had found no trace of any order when an operator gave one.
+  bool has_trace_ = false;        // A server has orders whose seal this relay cannot check.
   bool has_witness_ = false;      // It knows all that a robot or server had from a sure relay.
   Instant quiet_since_ = kNever;  // Servers have been heard, and none that may know more.
 };

@@ -58,7 +58,8 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
     *report.add_holders() = std::move(holder);
   }
   report.set_disk_trouble(replica.disk_trouble());
-  report.set_catching_up(!replica.steers());
+  report.set_catching_up(!replica.knows_the_orders(now) ||
+                         (request.has_roll_call() && !replica.knows_the_robots(now)));
   for (const ServerLink& server : parts_.pool.servers()) {
     if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
       report.add_versions(server.model_version());

@@ -201,7 +201,7 @@ def test_only_an_operators_key_that_is_not_revoked_gives_orders(site):
     assert desk.run("lift", order, "--timeout", 1, key=edited).returncode == 5
     site.keys("revoke", "night-shift")
     site.relays[0].send_signal(1)
-    assert wait_for(lambda: desk.run("list", "--timeout", 1).returncode == 5, 10)
+    assert wait_for(lambda: "no relay answered" in desk.run("list", "--timeout", 1).stderr, 10)
     site.issue("day-shift", "operator")
     assert order in desk.run("list", key="day-shift.key").stdout
 

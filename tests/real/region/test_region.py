@@ -275,4 +275,10 @@ def test_one_order_holds_every_site_and_names_one_that_it_misses(make_region):
         relay.kill()
     missed = order("hold", "--all", "--why", "again", "--timeout", 2, exit=5)
     assert missed["problems"][0].startswith("at york, no relay answered")
+    assert "Repeat the command when the site is back" in missed["problems"][-1]
     assert stands(leeds)
+    for relay in range(len(region.sites["york"].relays)):
+        region.sites["york"].start_relay(relay)
+    order("lift", local["id"])
+    york.drives()
+    assert [one["whom"] for one in region.status()["orders"]] == ["all robots, but ONLY at leeds"]
