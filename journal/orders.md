@@ -57,6 +57,14 @@ With one rule of the code taken out, 300 trials gave:
 The search misses the last two because a book arrives well before any plan can. **Real processes** passed nine storms of kills, wipes, restores
 and cuts, in which the wheels' record was checked against the operator's.
 
+**The judge's three mends excused too much:** a hold's first tick, any speed in a limit's first 300 ms, and all once a lift had begun. A model that had not
+written the judge tightened it. It now goes by tick numbers, for as long as the log shows the order. Each command over a limit must be slower than the
+last, and braking commands count too. A robot's restart may neither end an order nor bring one back. Then 1,500 trials passed. With limits 0.02 m/s too high,
+101 of 300 failed. With robots and servers that forget their files, none did, but the judge catches that in `OrderedFleet.StaysHeldByWhicheverKindOfNodeKeepsItsDisk`.
+
+**A book of 48 KB** reached a real robot through 5% and 20% loss, since large messages get parity. In three tries at each, `hold --wait` took at most 0.17 s, and the
+robot drove within 0.14 s of the lift. The fuzz targets `order-book` and `operator` ran 1.3 and 0.5 million inputs with no failure.
+
 ## Speed
 
 From the start of the command to each robot's first tick under the hold, by bench/hold.py. The real runs had all nodes on 4 cores of a busy virtual
