@@ -13,6 +13,8 @@ in 1.1 s. Each node kept one source port for life, and its retries kept the old 
 | A new port for every hello | Not built. It fills the translator's table while a relay is down, and a firewall between relays may pass only their own ports. |
 | **Three hellos from the usual port, then three from a new one** | Built. The session keeps the port that worked. The fleet had driven half a metre 2.7 to 2.9 s after the replacement. |
 
+Relays at first changed port too. One whose own port was blocked then reached its peers, and [status called it well](bugs/new-port-hides-cut-off-relay.md).
+
 ## A path that drops the voice class
 
 Handshakes are not marked, so links came up, and then carried no heartbeat. Both ends must stop marking. A relay cannot simply copy the

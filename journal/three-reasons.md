@@ -27,6 +27,7 @@ A robot moves because its relay is dead, because the standby has been clearly be
 | Racing whenever frames were late, with frames still flowing | Where each flow has its own queue, the stand-in for the primary waited behind the robot's own frames, and the primary always lost. Rounds now wait until no frame is on its way, and only a robot that crawls starts them. |
 | Starting the next round as soon as the standby had answered | Ties then followed each other at the rate of the round trip, and four robots on 2 Mbit/s never moved. |
 | Holding frames until a run had been wholly undone | With a standby 400 ms away, the robot stood for seconds after its radio had mended. One tie now releases them. |
+| Counting a stand-in's whole round trip | A [nearer standby won by distance alone](bugs/nearer-relay-wins-race-of-frames.md). |
 | Twelve rounds at 50 ms, after the verdict that no frame arrives | A move took over 2 s. Rounds now begin when one frame has been missing for 700 ms. |
 
 One number from each relay, the speed that it would give this robot, was not built. A standby that makes no calls cannot know it, which is the cause of the stale verdicts.

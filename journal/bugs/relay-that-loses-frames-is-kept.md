@@ -1,5 +1,7 @@
 # Robots stay with a relay whose path loses every frame
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing the wire. Three robots stood for 40 s beside a sound standby.
 
 **Cause.** A robot judged its relay by heartbeats alone, and nothing told it that its frames were lost.
@@ -19,5 +21,9 @@ leaves, so a fault of its own radio does not move it while it lasts. The bound i
 
 At first any arrival counted, and a model reviewing that found a robot going back every 1.7 s to a path that held frames for 1.5 s. One now counts
 only if it comes before the next but one has left: `Paths.AndStaysAwayFromOneWhosePathHoldsThemUp`.
+
+**With relays of 0.4.0.** The [race of frames](../three-reasons.md) replaced those tests, and such relays take no part in it. A model testing
+an upgrade found a new robot standing for good, where one of 0.4.0 moved in 1.6 s. It now tries the standby untested, and shuns the relay
+that it left: `RobotTest.TriesItsStandbyOnceIfNoFrameArrivesAndRelaysAnswerNoStandIns`.
 
 **Cost.** 20 kbit/s while a relay is shunned, and one refused frame in its counts.

@@ -30,7 +30,8 @@ Result<ops::Port> open_http(const std::string& address) {
 
 Result<Exit> run_relay(const host::RelayConfig& config) {
   io::Loop loop;
-  const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, config.listen));
+  // From a new port it could reach its peers and seem well, while no robot can reach it.
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
   warn_of_cut_buffer(*socket);
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
                         config.orders_file);

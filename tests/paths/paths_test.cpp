@@ -308,6 +308,23 @@ TEST_F(Paths, ARobotLeavesARelayThatItsFramesReachLate) {
   EXPECT_GT(speed_for(30s), 0.9);
 }
 
+TEST_F(Paths, ASlowRadioMovesNobodyToARelayThatIsNearerButFarFromTheServers) {
+  start({.frame_bytes = 3000, .model = 250ms});
+  rig::ShapedLink far(board_, {.delay = 60ms});
+  rig::ShapedLink further(board_, {.delay = 40ms});
+  PluggedRelay& standby = relays_[steering().name == "a" ? 1 : 0];
+  standby.port.send_over(far, "server");
+  server_->port.send_over(far, standby.name);
+  board_.run_for(10s);
+  steering().port.send_over(further, "robot-0");
+  const Epoch before = epoch();
+  board_.run_for(10s);
+  ASSERT_EQ(epoch(), before);
+  radio_.shape.holds_full_packets = 160ms;
+  board_.run_for(30s);
+  EXPECT_EQ(epoch(), before);
+}
+
 TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
   start({.model = 350ms, .expiry = 1500ms});
   rig::ShapedLink far(board_, {.delay = 200ms});
@@ -596,6 +613,15 @@ TEST_F(Paths, DISABLED_RandomLossOnTheRadioMovesNobody) {
   const int before = epochs();
   board_.run_for(300s);
   EXPECT_EQ(epochs(), before);
+}
+
+// Heartbeats wait behind the robot's own frame, so its relay seems dead.
+TEST_F(Paths, DISABLED_ASlowRadioWithFairQueuesMovesNobody) {
+  start({.model = 250ms, .expiry = 1000ms});
+  const Epoch before = epoch();
+  radio_.shape = {.mbit_s = 0.25, .order = kByTurns};
+  board_.run_for(100s);
+  EXPECT_EQ(epoch(), before);
 }
 
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {

@@ -50,6 +50,7 @@ class PuppetRelay final : public rig::Puppet {
   wire::Ticket brought;
   bool in_turn = true;
   bool silent = false;
+  bool loses_frames = false;
   std::string goal;
   int goals = 0;
   int goals_lost = 0;
@@ -59,7 +60,7 @@ class PuppetRelay final : public rig::Puppet {
 
  private:
   void hear(const std::string& peer, const wire::Envelope& message) override {
-    if (message.has_frame()) frames.push_back(message.frame());
+    if (message.has_frame() && !loses_frames) frames.push_back(message.frame());
     if (message.has_goal() && ++goals > goals_lost) goal = message.goal().image();
     if (!message.has_heartbeat() || silent || loses()) return;
     if (message.heartbeat().epoch() > epoch) brought = message.heartbeat().ticket();
@@ -323,6 +324,17 @@ TEST_F(RobotTest, LeavesALossyRelayAndStaysAway) {
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
 }
 
+TEST_F(RobotTest, TriesItsStandbyOnceIfNoFrameArrivesAndRelaysAnswerNoStandIns) {
+  const std::uint32_t first = primary_->epoch;
+  primary_->loses_frames = true;
+  ASSERT_TRUE(fails_over_within(2s));
+  drive_for(*standby_, 10s);
+  standby_->loses_frames = true;
+  board_.run_for(10s);
+  EXPECT_EQ(standby_->epoch, primary_->epoch + 1);
+  EXPECT_EQ(primary_->epoch, first);
+}
+
 TEST_F(RobotTest, StaysAwayFromARelayThatWasOnlyBrieflySilent) {
   primary_->silent = true;
   ASSERT_TRUE(fails_over_within(300ms));
@@ -462,6 +474,33 @@ TEST_F(RobotTest, SendsOneFrameOfEachPairAndGivesThePairsPeriod) {
   }
   EXPECT_NEAR(primary_->last.profile().frame_period_us(), 133'000, 3000);
   drive_for(*primary_, 100ms);
+}
+
+TEST_F(RobotTest, SendsAFrameOnlyIfItsPlanCouldBeBackInTimeOrThePathIsDueATry) {
+  drive_for(*primary_, 100ms);
+  robot_.frame_period = 0s;
+  struct Nowhere final : wire::Network {
+    LinkId dial(const std::string& /*address*/) override { return {}; }
+    void close(LinkId /*link*/) override {}
+    void send(LinkId /*link*/, std::string_view /*bytes*/) override {}
+  } nowhere;
+  // The round trip takes 100 ms, and a frame's bytes 200 ms more. A plan may be 500 ms old.
+  RelayLink relay{wire::Channel(nowhere, LinkId{1}), "far", 0, Race()};
+  const std::string image(20'000, 'x');
+  relay.path().on_sent(board_.now());
+  relay.path().on_echo(board_.now() + 100ms, board_.now());
+  relay.path().on_delivered(board_.now() + 300ms, board_.now(), image.size());
+  FrameSender sender(robot_.pilot());
+  const auto sends = [&](Duration after, Duration age) {
+    board_.run_for(after);
+    const Instant captured = board_.now() - age;
+    return sender.offer(board_.now(), relay, {robot_.capture(captured), captured, image}, 0s);
+  };
+  EXPECT_TRUE(sends(1s, 190ms));
+  EXPECT_TRUE(sends(100ms, 190ms));
+  EXPECT_FALSE(sends(100ms, 210ms));
+  EXPECT_FALSE(sends(290ms, 210ms));
+  EXPECT_TRUE(sends(10ms, 210ms));
 }
 
 TEST_F(RobotTest, SendsNoFrameThatIsAlreadyTooOld) {

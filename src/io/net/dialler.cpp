@@ -118,8 +118,11 @@ void Dialler::note_failure(const Dial& dial) {
     if (++failures.silent < kSilencesToReport) return;
     return endpoint_.warnings.say(
         endpoint_.now(),
-        fmt::format("no relay answers at {}. Check that it runs, and that UDP can reach that port",
-                    dial.way));
+        fmt::format("no relay answers at {}. Check that it runs, and that {}", dial.way,
+                    endpoint_.socket.interfaces().empty()
+                        ? "UDP can reach that port"
+                        : "the interface is up, has its own route to that UDP port, and has no "
+                          "strict rp_filter"));
   }
   failures.silent = 0;
   if (++failures.unwelcome < kRefusalsToReport) return;

@@ -8,7 +8,7 @@
 namespace leash::io {
 namespace {
 
-// A relay may dial hundreds of peers that are down.
+// A shared server may dial hundreds of relays that are down.
 constexpr std::size_t kMostOutlets = 24;
 
 class Outlets final : public Socket {

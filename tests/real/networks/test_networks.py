@@ -1,5 +1,7 @@
 """Robots with two interfaces, and nodes behind middles that translate or drop their packets."""
 import os
+import re
+import signal
 import time
 from pathlib import Path
 
@@ -110,6 +112,35 @@ def test_an_interface_may_come_late_and_be_made_anew(make_site):
     robot.drives(1)
     vehicle.plug("wifi")
     assert wait_for(lambda: carries_frames("wifi"), 30)
+
+
+def test_a_robot_drives_behind_a_strict_rp_filter_and_names_it(make_site):
+    vehicle = Vehicle(make_site)
+    for name in "all", "cell":
+        run(*vehicle.there, "tee", f"/proc/sys/net/ipv4/conf/{name}/rp_filter", input="1")
+    robot = vehicle.robot()
+    assert wait_for(lambda: re.search("by cell.*rp_filter", robot.said()), 30)
+
+
+def test_both_sessions_take_a_new_key_and_end_with_its_revocation(make_site):
+    vehicle = Vehicle(make_site)
+    site, robot = vehicle.site, vehicle.robot()
+
+    def revoke(*flags):
+        site.keys("revoke", robot.name, *flags)
+        site.relays[0].send_signal(signal.SIGHUP)
+
+    site.keys("issue", robot.name)
+    robot.do("robot.reload_key()")
+    assert wait_for(lambda: "epoch 2" in robot.said(), 30)
+    revoke("--keep-newest")
+    for silent, other in ("wifi", "cell"), ("cell", "wifi"):
+        silence(silent)
+        assert wait_for(lambda: carries_frames(other), 30)
+        robot.drives()
+    silence("none")
+    revoke()
+    assert wait_for(lambda: not robot.events("answer", now() - 3), 15)
 
 
 @pytest.mark.parametrize("names, mend", [('["wlan0", "wlan0"]', "remove one"),
