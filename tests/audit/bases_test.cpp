@@ -74,27 +74,54 @@ TEST(Bases, ABaseThatKeepsACommandPastItsTimeout) {
   EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command for 51 ms"));
 }
 
+// The base rests that long after P3's limit. A row of that source shows it, after that long on the
+// link.
+bool a_stop_by_the_timeout_breaks(Duration over, Source shown_by, Duration on_link = 0ms) {
+  Doctor run(kTimeout, "timeout");
+  auto& rows = run.robot().motors;
+  const auto brake = run.first(Source::kBrake, 3s);
+  const Duration ramp = 1us * (brake->velocity.linear_um_s / 4);
+  EXPECT_GT(ramp, 150ms);
+  // The base is left to brake by itself from then, and shows that it rests a row too late.
+  const Duration blend = kTickPeriod + ramp - 1us * (brake[-1].velocity.linear_um_s / 4);
+  const Instant lapses = brake->sent + blend + 300ms + over - ramp;
+  const auto rest =
+      std::find_if(brake, rows.end(), [&](const Motor& row) { return row.at > brake->at + 330ms; });
+  Motor own = *brake;
+  own.source = Source::kWatchdog;
+  own.sent = lapses;
+  own.at += lapses - brake->sent;
+  Motor stands = own;
+  stands.velocity = stands.base_before = {};
+  stands.source = shown_by;
+  stands.sent += ramp + 15ms - on_link;
+  stands.at += ramp + 15ms;
+  rows.insert(rows.erase(brake + 1, rest), {own, stands});
+  return breaks(run.audit(), kStops, "it had not stopped");
+}
+
 TEST(Bases, AStopByTheTimeoutIsTimedExactly) {
   for (const Duration over : {-1ms, 1ms}) {
-    Doctor run(kTimeout, "timeout");
+    EXPECT_EQ(a_stop_by_the_timeout_breaks(over, Source::kWatchdog), over > 0ms);
+    EXPECT_EQ(a_stop_by_the_timeout_breaks(over, Source::kStop), over > 0ms);
+    EXPECT_EQ(a_stop_by_the_timeout_breaks(over, Source::kStop, 30ms), over > 0ms);
+  }
+}
+
+TEST(Bases, AStopThatAKeeperEndsBeforeItsFirstOwnRowIsTimedExactly) {
+  for (const Duration over : {-1ms, 1ms}) {
+    Doctor run("stop_within_m = 0.01\n", "keeper");
     auto& rows = run.robot().motors;
-    const auto brake = run.first(Source::kBrake, 3s);
-    const Duration ramp = 1us * (brake->velocity.linear_um_s / 4);
-    ASSERT_GT(ramp, 150ms);
-    // The base is left to brake by itself from then, and shows that it rests a row too late.
-    const Duration blend = kTickPeriod + ramp - 1us * (brake[-1].velocity.linear_um_s / 4);
-    const Instant lapses = brake->sent + blend + 300ms + over - ramp;
-    const auto rest = std::find_if(brake, rows.end(),
-                                   [&](const Motor& row) { return row.at > brake->at + 330ms; });
-    Motor own = *brake;
-    own.source = Source::kWatchdog;
-    own.sent = lapses;
-    own.at += lapses - brake->sent;
-    Motor stands = own;
+    const auto first = run.first(Source::kBrake, 3s);
+    const auto last = first + 8;
+    const Instant rests = first->sent + 300ms + over;
+    last->valid_until = rests - 1us * (last->velocity.linear_um_s / 4);
+    Motor stands = *first;
+    stands.source = Source::kWatchdog;
     stands.velocity = stands.base_before = {};
-    stands.sent += ramp + 15ms;
-    stands.at += ramp + 15ms;
-    rows.insert(rows.erase(brake + 1, rest), {own, stands});
+    stands.sent += 315ms;
+    stands.at += 315ms;
+    rows.insert(rows.erase(last + 1, first + 17), stands);
     EXPECT_EQ(bool(breaks(run.audit(), kStops, "it had not stopped")), over > 0ms);
   }
 }
