@@ -8,7 +8,7 @@ Area: orders. Status: fixed.
 
 | case | what happened | fix |
 | --- | --- | --- |
-| One of three relays is cut off, with a server and a robot | `hold --all --wait` exited with 0, and that robot drove on. Status left it out of the count. | `--wait` needs an answer from every relay. Status counts the robots of a relay that lacks the order. |
+| One of three relays is cut off, with a server and a robot | `hold --all --wait` exited with 0, and that robot drove on. Status left it out of the count. | `--wait` needs an answer from every relay, and from each address that the operator gave. Status counts the robots of a relay that lacks the order. |
 | A wiped relay has just started | `list` showed no order, with status 0. With no `relays` in its config, it could also confirm from one disk. | Unless another relay vouches for it, it gives such answers only after 3 s, by when running nodes have dialled it. |
 | All relays have just restarted | `--wait` said "0 of 0 robots obey" with status 0, and a robot drove 0.27 m more. | A roll call needs a relay that has run for 3 s. |
 | A wiped relay, a new keyring, and the other relay down | The relay ignored the server's copy, whose seal it could not check, and steered a held robot. | Such a copy is a trace of orders, so the relay waits for the others. |

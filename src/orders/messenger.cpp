@@ -49,7 +49,8 @@ std::vector<std::string> Findings::relays_not_counted() const {
   for (const auto& [name, state] : relays) {
     if (state < Holder::UNSAVED) names.push_back(name);
   }
-  return names;
+  // The operator may know of a relay that the others have forgotten.
+  return names.empty() ? silent_seeds : names;
 }
 
 bool Findings::all_obey(const wire::Order& order) const {
@@ -63,7 +64,7 @@ bool Findings::all_obey(const wire::Order& order) const {
 Messenger::Messenger(const Seeds& seeds, wire::Network& network) : network_(network) {
   for (const auto& [name, addresses] : seeds) {
     Site& site = sites_[name];
-    for (const std::string& address : addresses) site.lines[address];
+    for (const std::string& address : addresses) site.lines[address].is_seed = true;
   }
 }
 
@@ -212,7 +213,8 @@ Findings Messenger::findings_at(const std::string& name) const {
   Findings found{.site = name};
   std::set<std::string> answered;
   std::size_t refusals = 0;
-  for (const Line& line : std::views::values(sites_.at(name).lines)) {
+  for (const auto& [address, line] : sites_.at(name).lines) {
+    if (line.is_seed && !line.report) found.silent_seeds.push_back(address);
     if (!line.report || !answered.insert(line.name).second) continue;
     const wire::OrderReport& report = *line.report;
     found.book.merge(line.book.message());

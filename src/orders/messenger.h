@@ -37,7 +37,8 @@ struct Findings {
   History history;
   std::map<std::string, Holder::State> relays;  // Empty if none has answered.
   std::vector<std::string> unreached;           // Relays that only other relays hear.
-  std::vector<std::string> troubles;            // Refusals and failing disks, as sentences.
+  std::vector<std::string> silent_seeds;
+  std::vector<std::string> troubles;  // Refusals and failing disks, as sentences.
   std::vector<std::string> versions;
   std::map<std::string, Robot> robots;
   bool caught_up = false;  // Some relay that answered has.
@@ -73,6 +74,7 @@ class Messenger final : public wire::Node {
 
  private:
   struct Line {
+    bool is_seed = false;
     std::string name;
     LinkId link{};
     std::optional<wire::Channel> channel;

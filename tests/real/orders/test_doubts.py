@@ -42,6 +42,18 @@ def test_a_part_of_the_fleet_that_is_cut_off_is_not_said_to_hold(make_site):
     assert wait_for(lambda: apart.do("robot.state().name") == "HELD", 20)
 
 
+def test_a_relay_that_only_the_operator_knows_of_is_not_passed_over(make_site):
+    site = make_site(relays=2, proxied=True)
+    desk = Desk(site)
+    desk("lift", desk.give("hold", "--all"))
+    for proxy in site.proxies:
+        proxy.passes = lambda *_: False
+    restart_wiped_with_no_relays_listed(site, 0)
+    site.dialled[0] = site.addresses[0]
+    done = desk.run("hold", "--all", "--why", "spill", "--wait", "--timeout", 8)
+    assert done.returncode == 4 and f"Robots of {site.dialled[1]} are not" in done.stdout, done
+
+
 def test_a_wiped_relay_waits_to_be_found_before_it_answers(make_site):
     site = make_site(relays=2, proxied=True)
     desk = Desk(site)
