@@ -34,11 +34,10 @@ With these robots' rules the ceiling is 16.6. Idle slots take 6% of that, and mo
 ## Before joining
 
 Made-up frames prove, compile and time each size, but they share one task, and a model may tell none of them apart. So they are forgotten at
-joining, and the largest size must pass again with real frames, as after a new task. A fleet that starts with its servers now has all sizes
+joining, and the largest size must pass again with real frames, as after a new task. A server now has all sizes
 after 7 s, where it took about 20. The price is that a restarted server stays out for about 4 s longer.
 
-**Open:** when a whole pool restarts, robots now stand for that time, where they used to get single calls at once. A server should join early if a relay
-has lost all its slots. `tests/known-bugs/relay/restarted-pool-proves-first.py` shows it.
+Robots that have no other server [do not wait for that](bugs/restarted-pool-proves-first.md).
 
 A size that crashes the model brings a new load, whose rehearsal would crash it again, and the server would never join. A new load
 therefore inherits the back-off of a crash.

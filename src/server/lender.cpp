@@ -76,10 +76,13 @@ void Lender::on_order_news(Borrower& from, const wire::OrderNews& news) {
   from.channel.send(answer);
 }
 
-void Lender::on_model_ready(Instant now, const std::string& version) {
-  has_model_ = true;
+void Lender::set_version(const std::string& version) {
   version_ = version;
   sites_.set_version(version);
+}
+
+void Lender::on_model_ready(Instant now) {
+  has_model_ = true;
   offer_to_all(now);
 }
 

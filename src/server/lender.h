@@ -27,7 +27,9 @@ class Lender {
   void on_link_down(LinkId link);
   void on_need(Instant now, Borrower& from, const wire::Need& need);
   void on_order_news(Borrower& from, const wire::OrderNews& news);
-  void on_model_ready(Instant now, const std::string& version);
+  // Offers name it even before the model serves, so that relays can plead for its pinned robots.
+  void set_version(const std::string& version);
+  void on_model_ready(Instant now);
   void on_model_lost(Instant now);
   void drain(Instant now);
   void set_sites(Instant now, const std::vector<wire::Site>& sites);

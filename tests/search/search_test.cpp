@@ -61,6 +61,10 @@ TEST(Judge, SeesAFleetOrARobotThatStaysDown) {
               StartsWith("lasting slowness"));
 }
 
+TEST(Trial, OfABatchingPoolThatRestartsWholeRecovers) {
+  EXPECT_EQ(failure_of(draw_trial(7710041)), "");
+}
+
 TEST(Shrink, KeepsOnlyTheFaultThatMatters) {
   const std::string culprit = fault("kill", "pickers");
   const Trial trial{kFleet,

@@ -137,6 +137,22 @@ TEST(ServedFleet, BatchesWithinHalfAMinuteThoughTheModelCompilesOrFailsAtFirst) 
   EXPECT_GT(mean("batch = 16, fails_over_rows = 1, failing_for_s = 5", 0.8 * sound), 0.93 * sound);
 }
 
+TEST(ServedFleet, RobotsWithNothingElseDoNotWaitForARestartedPoolsProofs) {
+  for (const bool pinned : {false, true}) {
+    const sim::Simulated run(fmt::format(R"(
+      duration_s = 12
+      warmup_s = 0
+      robots = {{count = 4, camera_ms = 35, trip_m = [400, 500]{}}}
+      servers = [{{name = 'gpu', count = 2, model_version = 'b', median_ms = 72, tail_share = 0, batch = 16, batch_cost = 0.13}}{}]
+      faults = [{{at_s = 6, for_s = 2, kind = 'kill', target = 'gpu'}}])",
+                                         pinned ? ", model_version = 'b'" : "",
+                                         pinned ? ", {name = 'other', count = 8}" : ""));
+    EXPECT_EQ(run.report.broken_promises, 0);
+    EXPECT_EQ(run.report.fresh_share_by_second.at(7), 0) << pinned;
+    EXPECT_GT(run.report.fresh_share_by_second.at(9), 0.3) << pinned;
+  }
+}
+
 TEST(ServedFleet, TheWaitInABatcherWithNoDelayIsNotTakenForItsPace) {
   EXPECT_GT(metres_on("slots = 32, dynamic_batch = 16", 20), 0.81 * metres_on("batch = 16", 20));
 }
