@@ -277,6 +277,33 @@ TEST_F(Blame, ARobotThatOnlyABrokenServerFailedIsBackInLineOnceThatIsMended) {
   EXPECT_THAT(view_of("r0").cause, testing::AnyOf(wire::NO_CAUSE, wire::NO_TURN));
 }
 
+TEST_F(Blame, ARobotThatFailsEverywhereAndAServerThatFailsEveryoneAreToldApartAndBothReturn) {
+  add_servers(4, "v1", 4);
+  bool robot_fails = true;
+  bool server_fails = true;
+  for (rig::TestServer& host : servers_) {
+    host.output = [&, &host = host](std::uint64_t) {
+      const bool fails = (server_fails && &host == &servers_.front()) ||
+                         (robot_fails && host.last_seen.instruction() == "first");
+      return plan_of("v1", fails ? 9 : 1);
+    };
+  }
+  const auto wrong_servers = [&] {
+    return std::ranges::count(view().servers, ServerHealth::kWrong, &ServerView::health);
+  };
+  add_robots(4);
+  robots_[0].pilot().set_instruction(board_.now(), "first");
+  board_.run_for(20s);
+  EXPECT_GT(fresh_share(20s, 1), 0.95);
+  EXPECT_EQ(view_of("r0").cause, wire::OVER_LIMITS);
+  EXPECT_EQ(wrong_servers(), 1);
+  robot_fails = false;
+  board_.run_for(5s);
+  EXPECT_GT(fresh_share(10s), 0.95);
+  server_fails = false;
+  EXPECT_TRUE(board_.run_until([&] { return wrong_servers() == 0; }, 15s));
+}
+
 TEST_F(Blame, ARobotWhoseCallsHoldTheirSlotsIsTriedRarely) {
   add_servers(2, "v1", 1);
   for (rig::TestServer& host : servers_) {

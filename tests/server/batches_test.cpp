@@ -483,6 +483,25 @@ TEST(Batches, AllHaveAKnownRowOnceALoadsNameHasProvedFalse) {
   }
 }
 
+TEST(Batches, OfAModelWithFewPlansShowAFalseNameWithinFifteen) {
+  for (int seed = 0; seed < 2 * kTries; ++seed) {
+    Yard yard(8, seed);
+    yard.policy = [](const wire::Observation& frame) {
+      return rig::steady_output(0.5F, frame.state(1) < 3.15F ? 0.5F : -0.5F);
+    };
+    yard.restart_as("from a config");
+    yard.work_for(20s);
+    ASSERT_EQ(yard.rows(), 8) << seed;
+    int wrong_batches = 0;
+    yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
+      wrong_batches += std::exchange(yard.wrong, 0) > 0 ? 1 : 0;
+      reverse_rows(call, outputs);
+    };
+    yard.work_for(20s);
+    EXPECT_LE(wrong_batches, 15) << seed;
+  }
+}
+
 TEST(Batches, GoOnWhileACanaryAnswersSomeCalls) {
   Yard yard(8, 1);
   yard.work_for(20s);

@@ -19,6 +19,7 @@ struct Replica {
   bool trades_middle = false;  // No known row shows that.
   float weight = 1;
   bool forks = false;  // It swerves left or right at random.
+  bool reverses = false;
 };
 
 // One slot, kept busy with the largest calls that the server offers.
@@ -61,6 +62,7 @@ class Served final : private Model, private ModelListener {
   bool by_turns = true;  // Otherwise each call goes to any.
   std::vector<std::string> warnings;
   int wrong = 0;
+  int wrong_calls = 0;
 
  private:
   void open(Instant, ModelListener&) override {}
@@ -79,17 +81,20 @@ class Served final : private Model, private ModelListener {
       output.mutable_version()->set_load(replica.load);
     }
     if (replica.trades_middle && outputs.size() > 3) std::swap(outputs[0], outputs[1]);
+    if (replica.reverses) std::ranges::reverse(outputs);
     running_ = {call.id, std::move(outputs)};
   }
 
   void on_model_ready(Instant, const std::string&) override {}
   void on_model_lost(Instant) override {}
   void on_model_done(Instant, CallId, ModelOutputs outputs) override {
+    const int before = wrong;
     for (std::size_t row = 0; row < outputs.size(); ++row) {
       if (!outputs[row]) continue;
       ++answered_;
       if (outputs[row]->values(1) != std::sin(frames_[row].state(0))) ++wrong;
     }
+    wrong_calls += wrong > before ? 1 : 0;
   }
 
   Random random_;
@@ -155,6 +160,30 @@ TEST(Loads, ReplicasBehindOneAddressAllBatchAndAFlawedNewcomerDrivesNobodyWrong)
         EXPECT_GT(served.pace_over(60s), 0.5 * kSinglesPace);
         EXPECT_EQ(served.wrong, 0);
       }
+    }
+  }
+}
+
+TEST(Loads, AReplicaThatChangesUnderItsNameIsCaughtWithinFifteenBatches) {
+  for (int seed = 0; seed < 2 * kDraws; ++seed) {
+    Served served({{.load = "a"}, {.load = "b"}, {.load = "c"}, {.load = "d"}}, seed);
+    served.by_turns = false;
+    served.work_for(80s);
+    ASSERT_GT(served.pace_over(20s), 0.5 * kFullPace) << seed;
+    served.replicas.back().reverses = true;
+    served.work_for(30s);
+    EXPECT_LE(served.wrong_calls, 15) << seed;
+  }
+}
+
+TEST(Loads, AModelThatStartsOrStopsNamingItsLoadIsProvedAnew) {
+  for (int seed = 0; seed < kDraws; ++seed) {
+    for (const auto& [before, after] : {std::pair{"named", ""}, {"", "named"}}) {
+      Served served({{.load = before}}, seed);
+      served.work_for(seed * 500ms);  // The first few change in mid-proof.
+      served.replicas = {{.load = after, .trades_middle = true}};
+      EXPECT_GT(served.pace_over(20s), 0.5 * kSinglesPace) << seed;
+      EXPECT_EQ(served.wrong, 0) << seed;
     }
   }
 }

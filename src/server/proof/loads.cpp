@@ -12,6 +12,7 @@ Loads::Loads(int most, std::uint64_t seed, Warn warn)
 
 void Loads::follow(const Load& load) {
   if (const auto known = std::ranges::find(entries_, load, &Entry::load); known != entries_.end()) {
+    if (!is_reachable(*known)) known->limit.proof().sentinel().watch_again();
     entries_.splice(entries_.begin(), entries_, known);
   } else {
     if (entries_.size() == kMostLoads) entries_.pop_back();
@@ -32,7 +33,9 @@ void Loads::on_reply(const Load& before, const wire::ModelVersion& source) {
   }
   follow(last_);
   const auto leader = std::ranges::find(entries_, before, &Entry::load);
-  if (leader != entries_.end()) leader->follower = last_;
+  if (leader != entries_.end() && std::exchange(leader->follower, last_) != last_) {
+    strays_until_ = replies_ + kRecentReplies;
+  }
 }
 
 void Loads::join() {
@@ -79,10 +82,13 @@ int Loads::proved_rows() const {
 }
 
 bool Loads::wants_known_row() const {
-  return likely_limit().proof().sentinel().is_due() ||
-         std::ranges::any_of(entries_, [&](const Entry& entry) {
-           return is_reachable(entry) && entry.limit.proof().known_rows() > 0;
-         });
+  // Where calls go by turns, a load that is due waits for its turn.
+  const bool may_stray = replies_ < strays_until_;
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    const Sentinel& sentinel = entry.limit.proof().sentinel();
+    return is_reachable(entry) &&
+           (may_stray || entry.load == likely() ? sentinel.is_due() : sentinel.rows() > 0);
+  });
 }
 
 bool Loads::covers(const ModelRow& row) const {

@@ -78,6 +78,7 @@ class Loads {
   Load last_;
   bool has_joined_ = false;
   std::uint64_t replies_ = 0;
+  std::uint64_t strays_until_ = 0;  // In replies, after a call missed the load that was likely.
 };
 
 }  // namespace leash::server

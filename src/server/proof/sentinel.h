@@ -36,7 +36,7 @@ class Sentinel {
   [[nodiscard]] int lasting_rows() const { return is_believed_ ? 0 : rows(); }
   // The next batch should have one.
   [[nodiscard]] bool is_due() const { return rows() > 0 || unwatched_ >= kMostUnwatched; }
-  // The model was lost. If it returns under the same name, that name may not be its own.
+  // The load was gone. If it returns under the same name, that name may not be its own.
   void watch_again() { passed_ = 0; }
   // Rows seem to have been mixed up under this name, so it vouches for nothing.
   void disbelieve() { is_believed_ = false; }
@@ -49,8 +49,8 @@ class Sentinel {
   // Which row of a real batch should go first, to leave most choice of a known row.
   [[nodiscard]] std::size_t first_of(std::span<const ModelRow> rows) const;
   Known known_for(std::span<const ModelRow> rows);
-  // Takes `all` the answers of a batch whose `known` rows were not wrong. False if the batch needed
-  // those rows, and they showed nothing.
+  // Takes `all` the answers of a batch whose `known` rows were not wrong. False if those showed
+  // nothing, or the batch needed some and had none.
   bool passes(const Known& known, std::span<const Answer> all);
 
   // Each robot's last answer.
