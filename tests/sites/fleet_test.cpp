@@ -41,5 +41,34 @@ TEST(Sites, AStandbyInheritsTheSlotsOfItsOwnSitesRelay) {
   EXPECT_GT(metres_at(run, "calm"), 0.85 * metres_at(sharing(keys, 36), "calm"));
 }
 
+// Robots at "pinned" can use only 3 of the 13 slots.
+Simulated with_pins(std::string_view keys, int pinned, int others, std::string_view faults = "",
+                    std::string_view version = "v2") {
+  return Simulated(fmt::format(R"(
+    warmup_s = 15
+    duration_s = 15
+    limits.expire_after_ms = 1500
+    faults = [{}]
+    places = [{{name = "pinned", planned_slots = 5 {}}}, {{name = "other", planned_slots = 5}}, {{name = "zone", relays = 0}}]
+    paths = [{{between = ["pinned", "zone"], round_trip_ms = 6}}, {{between = ["other", "zone"], round_trip_ms = 6}}]
+    robots = [{{name = "few", place = "pinned", count = {}, model_version = "{}", trip_m = [99]}},
+              {{name = "rest", place = "other", count = {}, trip_m = [99]}}]
+    servers = [{{name = "old", place = "zone", count = 10, model_version = "v1"}},
+               {{name = "new", place = "zone", count = 3, model_version = "v2"}}])",
+                               faults, keys, pinned, version, others));
+}
+
+TEST(Sites, ASiteAtItsCapTradesItsSlotsWhenItsRobotsChangeVersion) {
+  const std::string keys = ", max_slots = 2";
+  const std::string pin = "{kind = 'pin', target = 'few', model_version = 'v2', at_s = 6}";
+  EXPECT_GT(metres_at(with_pins(keys, 4, 12, pin, "v1"), "pinned"),
+            0.8 * metres_at(with_pins(keys, 4, 12, "", "v1"), "pinned"));
+}
+
+TEST(Sites, ASiteKeepsNoSlotOfAVersionThatItCannotUse) {
+  EXPECT_GT(metres_at(with_pins(", reserved_slots = 6", 20, 40), "other"),
+            0.9 * metres_at(with_pins(", reserved_slots = 3, max_slots = 3", 20, 40), "other"));
+}
+
 }  // namespace
 }  // namespace leash::sim

@@ -39,9 +39,12 @@ class Demand {
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };
 
+  [[nodiscard]] wire::SiteNeed plea_to(const Pool& pool, const ServerLink& server) const;
+
   Claim all_;
   double standing_by_ = 0;
   std::map<std::string, Claim> pinned_;
+  std::map<std::string, Claim> by_version_;  // That plans for them now. Empty stands for any.
 };
 
 }  // namespace leash::relay
