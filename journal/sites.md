@@ -76,7 +76,8 @@ it, which is an open bug.
 | `burst` | 10.4 | 0.862 | 0.620 | 0.86 | 28.3 | 115% | 102% | 217.9% | 100.2% |
 
 In `radios` and `relays`, the struck robots can reach nobody for 20 s. In `thin-line` they can, so its wait and its 20% are misses: the relay overfills the line.
-The wait in `burst` was not looked into. The added robots there use no radio, so that only the pool is short.
+The wait in `burst` is mostly that of added robots that have left, which the audit counts until the run ends. On seed 7411 it was 33.5 s, and 15.8 s
+when they stayed, for 30 s. The added robots there use no radio, so that only the pool is short.
 
 At commit 635ee7cb, with both, on seed 7303 for 25 s after 15: 9.84 m per server-second, a fresh share of 0.962, 0.20 jolts a metre, 2.0 stops in 100 m and a
 wait of 6.2 s. The worst sites had 0.949 and 0.29 jolts. With a thin line for 15 s, its site kept 55% of its metres and the others 99%, and the wait was 10.8 s.

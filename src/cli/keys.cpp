@@ -70,14 +70,6 @@ Result<> forget_names(const fs::path& master) {
   return {};
 }
 
-// A restored keyring may list a node, but not its newest key.
-io::Keyring with_newest_keys(const fs::path& master, io::Keyring keyring) {
-  if (const Result<io::IssuedNames> issued = issued_names(master, keyring)) {
-    for (auto& [name, node] : keyring.nodes) node.issued = issued->generations.at(name);
-  }
-  return keyring;
-}
-
 // A failure only warns, so that nothing stands in the way of a revocation.
 void note_names(const fs::path& master, const io::Keyring& keyring) {
   const Result<> noted = io::IssuedNames::beside(master).raise(io::IssuedNames::in(keyring));
@@ -144,15 +136,68 @@ Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
 // One keyring, or those of a region's folder.
 using Keyrings = io::Region;
 
-// Its entry in the keyring that knows its newest key. Null if it has none.
+bool is_shared(const io::Keyring::Node& node) { return node.sharing != io::Sharing::kThisSite; }
+
+// Its entry in the keyring that knows its newest key. Null if it has none. If sites share a node of
+// that name, then a site's own is another node.
 const io::Keyring::Node* newest_entry(const Keyrings& keyrings, const std::string& name) {
+  const auto rank = [](const auto& node) { return std::pair(is_shared(node), node.issued); };
   const io::Keyring::Node* newest = nullptr;
   for (const auto& [file, keyring] : keyrings) {
     const auto known = keyring.nodes.find(name);
     if (known == keyring.nodes.end()) continue;
-    if (newest == nullptr || known->second.issued > newest->issued) newest = &known->second;
+    if (newest == nullptr || rank(known->second) > rank(*newest)) newest = &known->second;
   }
   return newest;
+}
+
+// A restored keyring may lack a node's newest key. Its note has the generation, and for a shared
+// node the other keyrings have the rest.
+Keyrings with_newest_keys(const Keyrings& stored) {
+  Keyrings keyrings = stored;
+  for (auto& [file, keyring] : keyrings) {
+    const Result<io::IssuedNames> issued = issued_names(file, keyring);
+    if (!issued) continue;
+    for (const auto& [name, generation] : issued->generations) {
+      const io::Keyring::Node* newest = newest_entry(stored, name);
+      auto own = keyring.nodes.find(name);
+      const bool lacks_it = own == keyring.nodes.end() || own->second.issued < generation;
+      if (lacks_it && newest != nullptr && is_shared(*newest) && newest->issued == generation) {
+        const io::Keyring::Node unlisted{.secret_id = io::secret_id(keyring.secrets.back())};
+        own = keyring.nodes.try_emplace(name, unlisted).first;
+        own->second.role = newest->role;
+        own->second.weight = newest->weight;
+        own->second.sharing = newest->sharing;
+      }
+      if (own != keyring.nodes.end()) own->second.issued = generation;
+    }
+  }
+  return keyrings;
+}
+
+// One site's own server may become a shared one. Any other node of that name would lose its entry,
+// and be locked out with the shared node's older keys.
+Result<> check_displaces_nobody(const Arguments& arguments, std::span<io::Keyring* const> chosen,
+                                const std::string& name, const io::Keyring::Node& last) {
+  bool is_taken = is_shared(last) && last.revoked < last.issued;
+  for (const io::Keyring* keyring : chosen) {
+    const auto own = keyring->nodes.find(name);
+    if (own == keyring->nodes.end() || is_shared(own->second)) continue;
+    if (own->second.revoked >= own->second.issued) continue;
+    const bool only_noted = own->second.secret_id == 0;  // See issue().
+    if (!only_noted && (std::exchange(is_taken, true) || own->second.role == wire::Role::kRobot)) {
+      return fail(
+          "{} has a {} of its own, which a shared key would displace; choose another name, revoke "
+          "that one in its site's keyring, or leave the site out with --site",
+          keyring->site.name, name);
+    }
+    if (arguments.sites.empty() && !arguments.all_sites) {
+      return fail("{} {}; name that site's keyring, or share it with --all-sites or --site", name,
+                  only_noted ? "is newer than these keyrings, and may be one site's own"
+                             : "is one site's own");
+    }
+  }
+  return {};
 }
 
 Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region,
@@ -164,11 +209,6 @@ Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region
   const bool as_before =
       arguments.sites.empty() && !arguments.all_sites && last.sharing == io::Sharing::kSomeSites;
   const bool all = arguments.sites.empty() && !as_before;
-  if (all && !arguments.all_sites && last.issued > 0 && last.sharing == io::Sharing::kThisSite) {
-    return fail(
-        "{} is one site's own; name that site's keyring, or share it with --all-sites or --site",
-        node.name);
-  }
   std::set<std::string> named(arguments.sites.begin(), arguments.sites.end());
   std::vector<io::Keyring*> chosen;
   for (auto& [file, keyring] : region) {
@@ -183,6 +223,7 @@ Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region
     return fail("no keyring in {} is for the site {}; `leash keys list` shows the sites",
                 arguments.keyring.string(), *named.begin());
   }
+  TRY(check_displaces_nobody(arguments, chosen, node.name, last));
   return io::issue_shared_key(chosen, node, all ? io::Sharing::kAllSites : io::Sharing::kSomeSites,
                               date_s());
 }
@@ -200,7 +241,7 @@ Result<io::NodeKey> next_key(const Arguments& arguments, Keyrings& keyrings,
   if (!arguments.sites.empty() || arguments.all_sites) {
     return fail("a key for several sites is issued from the folder of their keyrings; name that");
   }
-  if (last.sharing != io::Sharing::kThisSite && last.revoked < last.issued) {
+  if (is_shared(last) && last.revoked < last.issued) {
     return fail(
         "sites share {0}, so name the folder of their keyrings. To make it this site's own, first "
         "revoke {0} in that folder",
@@ -294,7 +335,7 @@ Result<Exit> issue(const Arguments& arguments, Keyrings keyrings) {
 
 // `newest` may be a key for other sites alone. False if that revoked nothing.
 bool revoke_older_keys(io::Keyring::Node& node, std::uint32_t newest) {
-  const bool superseded = node.sharing != io::Sharing::kThisSite && node.issued < newest;
+  const bool superseded = is_shared(node) && node.issued < newest;
   const std::uint32_t last = node.issued - (superseded ? 0 : 1);
   return std::exchange(node.revoked, std::max(node.revoked, last)) < last;
 }
@@ -310,12 +351,24 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
   }
   bool any = false;
   std::vector<std::string> owners;
-  std::size_t entries = 0;
+  std::vector<std::string> sites;
+  std::string rest;
   for (auto& [file, keyring] : keyrings) {
+    // A keyring that was restored with no note lacks the node, and its relays still take the key.
+    if (known->sharing == io::Sharing::kAllSites && !keyring.nodes.contains(name)) {
+      (keyring.nodes[name] = *known).secret_id = io::secret_id(keyring.secrets.back());
+    }
     const auto found = keyring.nodes.find(name);
     if (found == keyring.nodes.end()) continue;
-    ++entries;
-    if (found->second.sharing == io::Sharing::kThisSite) owners.push_back(file.string());
+    if (is_shared(*known) && !is_shared(found->second)) {
+      if (found->second.revoked >= found->second.issued) continue;
+      rest +=
+          fmt::format("{} also has a {} of its own, which still works. To revoke it, name {}.\n",
+                      keyring.site.name, name, file.string());
+      continue;
+    }
+    sites.push_back(keyring.site.name);
+    if (!is_shared(found->second)) owners.push_back(file.string());
     if (arguments.keep_newest) {
       any |= revoke_older_keys(found->second, known->issued);
     } else {
@@ -326,14 +379,23 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
     return fail("several sites have a {} of their own; name one keyring: {}", name,
                 fmt::join(owners, " or "));
   }
-  const std::string where = entries > 1 ? fmt::format(", at {} sites", entries) : "";
-  if (!arguments.keep_newest) return fmt::format("Revoked every key of {}{}.\n", name, where);
-  if (any)
-    return fmt::format("Revoked {} up to generation {}{}.\n", name, known->issued - 1, where);
+  const std::string where = is_shared(*known) ? fmt::format(" at {}", fmt::join(sites, ", ")) : "";
+  if (is_shared(*known) && !fs::is_directory(arguments.keyring)) {
+    rest = fmt::format(
+        "Other sites may still take {}. To revoke it at all of them, name the folder of their "
+        "keyrings.\n",
+        name);
+  }
+  if (!arguments.keep_newest)
+    return fmt::format("Revoked every key of {}{}.\n{}", name, where, rest);
+  if (any) {
+    return fmt::format("Revoked {} up to generation {}{}.\n{}", name, known->issued - 1, where,
+                       rest);
+  }
   return fmt::format(
       "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "
-      "backup, issue another key, and revoke again.\n",
-      name);
+      "backup, issue another key, and revoke again.\n{}",
+      name, rest);
 }
 
 Result<Exit> revoke(const Arguments& arguments, Keyrings keyrings) {
@@ -380,7 +442,8 @@ Result<Exit> set_site(const Arguments& arguments, io::Keyring keyring) {
   return save(arguments.keyring, keyring,
               describe(site) +
                   "\nShared servers and operators learn of this from their keys, so "
-                  "issue and install those anew.");
+                  "issue and install those anew.\nFor `leash status` to show it, install this "
+                  "keyring at its site.");
 }
 
 Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
@@ -467,7 +530,7 @@ void list_one(const io::Keyring& keyring) {
     if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
       state = node.revoked >= node.issued ? "revoked" : "from a retired secret";
     }
-    if (node.sharing != io::Sharing::kThisSite) state += "; shared between sites";
+    if (is_shared(node)) state += "; shared between sites";
     fmt::print(kRow, name, io::to_string(node.role), node.weight, node.issued, state);
   }
   std::fflush(stdout);
@@ -503,10 +566,8 @@ void add_keys(CLI::App& app) {
   const auto on_keyrings = [&](auto action) {
     return [arguments, action]() -> Result<Exit> {
       TRY(lock(arguments->keyring));
-      const auto read = [](const fs::path& file) -> Result<io::Keyring> {
-        return with_newest_keys(file, TRY(read_and_note(file)));
-      };
-      return action(*arguments, TRY(io::read_keyrings(arguments->keyring, read)));
+      return action(*arguments,
+                    with_newest_keys(TRY(io::read_keyrings(arguments->keyring, read_and_note))));
     };
   };
   const auto on_keyring = [&](auto action) {

@@ -29,6 +29,17 @@ SiteSums sums_of(const std::string& name, const Monitor& monitor) {
       (server.shared() ? site.borrowed_slots : site.own_slots) += server.lent();
     }
   }
+  const auto stray = std::ranges::find_if(fleet.states.relays(), [&](const RelayState& relay) {
+    return relay.has_site() && relay.site().name() != name;
+  });
+  if (stray != fleet.states.relays().end() && !name.empty() && name != kUnnamedSite) {
+    site.findings.insert(
+        site.findings.begin(),
+        {Level::kFault, "wrong_site",
+         fmt::format("An address that was given for this site leads to a relay of {}, so the "
+                     "figures are not this site's. Correct the address.",
+                     as_text(stray->site().name()))});
+  }
   if (!fleet.relays.empty()) return site;
   site.line = {};
   const std::string why =
@@ -157,7 +168,9 @@ void Region::sum_findings(const std::map<std::string, PoolSums>& pools) {
     robots += site.fleet->robots;
     for (Finding& finding : site.findings) {
       if (finding.cause == "line_cut" && pools_run) {
-        finding.words = "The site's line is cut: it hears no shared server, while other sites do.";
+        finding.words =
+            "The site's line is cut, or its pools are down or have no key that it takes: it hears "
+            "no shared server, while other sites do.";
       }
       if (finding.level == Level::kWell || (finding.cause == "capacity_lost" && !losses.empty())) {
         continue;

@@ -134,9 +134,16 @@ class Judge {
       }
       relays.insert(relay.doubled_relays().begin(), relay.doubled_relays().end());
     }
+    Names replicas;
     for (const ServerState* server : fleet_.servers) {
       if (server->doubled() && health_of(*server) != kServerUnheard)
-        servers.push_back(server->name());
+        (server->pool().empty() ? servers : replicas).push_back(server->name());
+    }
+    if (!replicas.empty()) {
+      add(Level::kFault, "key_doubled",
+          "Two running replicas have one name: {}. Give each its own `replica`, which by default "
+          "is its host's name.",
+          some_of(replicas));
     }
     if (!relays.empty()) {
       add(Level::kFault, "relay_name_doubled",
@@ -165,12 +172,28 @@ class Judge {
   void judge_line() {
     const Line& line = fleet_.line;
     if (line.state == Line::kCut) {
-      return add(
-          Level::kFault, "line_cut",
-          "Every shared server has fallen silent: the site's line is cut, or they are all down.");
+      return add(Level::kFault, "line_cut",
+                 "Every shared server has fallen silent: the site's line is cut, or they are all "
+                 "down or have no key that it takes.");
     }
     if (const std::string losses = losses_of(fleet_.pools); !losses.empty()) {
       add(level_of_losses(fleet_.pools), "capacity_lost", "{}", losses);
+    }
+    const auto has_slots = [](const RelayState& relay) { return slots_of(relay).first > 0; };
+    const auto lacks_only_a_slot = [&](const Trouble& one) {
+      if (one.kind != Trouble::kNoPlans) return false;
+      if (!one.vague && one.robot->cause() != wire::NO_SERVERS) return false;
+      const std::string& pin = one.robot->model_version();
+      return std::ranges::any_of(fleet_.servers, [&](const ServerState* server) {
+        return server->shared() && health_of(*server) == 0 &&
+               (pin.empty() || pin == server->model_version());
+      });
+    };
+    if (fleet_.unseen.empty() && std::ranges::none_of(fleet_.states.relays(), has_slots) &&
+        std::ranges::any_of(fleet_.troubles, lacks_only_a_slot)) {
+      add(Level::kFault, "no_share",
+          "Robots stand because no shared server lends the site a slot. Check its --max-slots, "
+          "that the pool has a slot for each site, and that no relay is older than the servers.");
     }
     if (line.mbit_s) {
       add(Level::kWarning, "line_thin",

@@ -70,6 +70,20 @@ TEST_F(Pooled, ACutLineIsNamedAndIsNoLossToThePool) {
               testing::HasSubstr(R"(site_line{state="cut",site="york"} 1)"));
 }
 
+TEST_F(Pooled, ASiteIsNotWellOnTheWordOfAnothersRelays) {
+  for (RelayState& one : *states_.mutable_relays()) one.mutable_site()->set_name("leeds");
+  const Json json = region_after([] {});
+  EXPECT_EQ(json["verdict"]["cause"], "wrong_site");
+  EXPECT_EQ(json["sites"][0]["name"], "york");
+  EXPECT_EQ(json["findings"].size(), 1);
+}
+
+TEST_F(Pooled, ReplicasWithOneNameNeedNoNewKey) {
+  relay(0).mutable_servers(3)->set_doubled(true);
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+  EXPECT_THAT(words_, testing::HasSubstr("its own `replica`"));
+}
+
 TEST_F(Pooled, ALineIsThinOnlyIfMostServersQueue) {
   const auto queue = [](ServerState& server) { server.set_round_trip_us(30'000); };
   EXPECT_EQ(region_after([&] { first_servers(8, queue); })["verdict"]["cause"], "none");

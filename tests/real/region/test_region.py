@@ -121,7 +121,7 @@ def test_a_site_joins_and_a_pool_is_revoked_with_no_restart(make_region):
     second.drives()
     first.drives()
 
-    assert "at 2 sites" in region.keys("revoke", "region", "zone")
+    assert "at leeds, york" in region.keys("revoke", "region", "zone")
     for name in region.sites:
         region.install(name)
     assert stands(first) and stands(second)
@@ -211,7 +211,20 @@ def test_a_pool_grows_from_nothing_and_only_lost_capacity_is_a_finding(make_regi
     assert wait_for(lambda: wanted() == 0, 30)
 
 
-def test_keys_that_would_widen_or_narrow_a_node_by_mistake_are_refused(make_site):
+def test_a_site_that_is_lent_nothing_is_told_so_and_drives_once_its_cap_is_raised(make_region):
+    region = make_region("york")
+    region.keys("site", "region/york.toml", "--max-slots", 0)
+    region.pool(2)
+    robot = region.sites["york"].robot()
+    assert region.says("no_share", "--max-slots")
+    assert robot.metres() == 0
+    region.keys("site", "region/york.toml", "--max-slots", 1)
+    region.keys("issue", "region", "zone")
+    robot.drives()
+
+
+def masters(make_site, sites=""):
+    """A region's folder with no node running, and `leash keys` beside it."""
     hub = make_site(relays=0)
     (hub.folder / "region").mkdir()
 
@@ -219,6 +232,42 @@ def test_keys_that_would_widen_or_narrow_a_node_by_mistake_are_refused(make_site
         done = hub.leash("keys", *words)
         return done.stdout if done.returncode == 0 else f"refused: {done.stderr}"
 
+    for name in sites:
+        keys("init", f"region/{name}.toml")
+        keys("site", f"region/{name}.toml", "--relay", "127.0.0.1:1", "--planned-slots", 2)
+    return hub, keys
+
+
+@pytest.mark.parametrize("noted", [True, False])
+def test_a_shared_key_is_revoked_at_a_site_whose_master_is_from_before_it(make_site, noted):
+    hub, keys = masters(make_site, "abc")
+    backup = (hub.folder / "region/a.toml").read_text()
+    keys("issue", "region", "zone", "--role", "pool", *["--site", "a", "--site", "b"] * noted)
+    hub.write("region/a.toml", backup)
+    if noted:
+        assert "for a, b." in keys("issue", "region", "zone")
+        hub.write("region/a.toml", backup)
+    else:
+        (hub.folder / "region/a.toml.issued").unlink()
+    keys("revoke", "region", "zone")
+    assert "revoked; shared" in keys("list", "region/a.toml")
+
+
+def test_a_shared_key_leaves_a_sites_own_namesake_alone(make_site):
+    hub, keys = masters(make_site, "abc")
+    for name in "bc":
+        keys("issue", f"region/{name}.toml", "gpu", "--role", "server")
+    assert "would displace" in keys("issue", "region", "gpu", "--all-sites")
+    assert "for a, b." in keys("issue", "region", "gpu", "--site", "a", "--site", "b")
+    assert "would displace" in keys("issue", "region", "gpu", "--all-sites")
+    assert "Other sites may still take" in keys("revoke", "region/a.toml", "gpu")
+    assert "c also has a gpu of its own" in keys("revoke", "region", "gpu")
+    assert "revoked" in keys("list", "region/b.toml")
+    assert "revoked" not in keys("list", "region/c.toml")
+
+
+def test_keys_that_would_widen_or_narrow_a_node_by_mistake_are_refused(make_site):
+    hub, keys = masters(make_site)
     for name in "abc":
         keys("init", f"region/{name}.toml")
         assert "names no site" in keys("list", "region")
