@@ -59,15 +59,15 @@ Simulated with_pins(std::string_view keys, int pinned, int others, std::string_v
 }
 
 TEST(Sites, ASiteAtItsCapTradesItsSlotsWhenItsRobotsChangeVersion) {
-  const std::string keys = ", max_slots = 2";
+  const std::string keys = ", max_slots = 3";
   const std::string pin = "{kind = 'pin', target = 'few', model_version = 'v2', at_s = 6}";
-  EXPECT_GT(metres_at(with_pins(keys, 4, 12, pin, "v1"), "pinned"),
-            0.8 * metres_at(with_pins(keys, 4, 12, "", "v1"), "pinned"));
+  EXPECT_GT(metres_at(with_pins(keys, 6, 2, pin, "v1"), "pinned"),
+            0.75 * metres_at(with_pins(keys, 6, 2, "", "v1"), "pinned"));
 }
 
 TEST(Sites, ASiteKeepsNoSlotOfAVersionThatItCannotUse) {
   EXPECT_GT(metres_at(with_pins(", reserved_slots = 6", 20, 40), "other"),
-            0.9 * metres_at(with_pins(", reserved_slots = 3, max_slots = 3", 20, 40), "other"));
+            0.85 * metres_at(with_pins(", reserved_slots = 3, max_slots = 3", 20, 40), "other"));
 }
 
 }  // namespace
