@@ -195,6 +195,16 @@ TEST_F(Paths, ARoundThatWouldWaitBehindAFrameIsNotRun) {
   EXPECT_EQ(epoch(), before);
 }
 
+TEST_F(Paths, ALoneRobotsTimeInTheAirIsNoQueue) {
+  radio_.shape = {.mbit_s = 3.7};
+  start({.model = 50ms});
+  for (int second = 0; second < 20; ++second) {
+    board_.run_for(1s);
+    ASSERT_EQ(steering().relay.view(board_.now()).robots[0].air_lacking, 0) << second;
+  }
+  EXPECT_GT(speed_for(10s), 0.95);
+}
+
 class Dips : public Paths, public testing::WithParamInterface<Case> {};
 
 TEST_P(Dips, LeaveTheFleetDrivingWithinTwoSecondsOfTheirEnd) {

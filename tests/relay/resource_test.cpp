@@ -97,5 +97,20 @@ TEST_F(Standby, AlarmsForABurstOfDoubtsAndNotForALossyRadio) {
   EXPECT_EQ(alarms, 1);
 }
 
+TEST(SingleTurn, ItsOwnDelayKeepsNoOtherOutForGood) {
+  Resource cell;
+  Instant now;
+  for (int span = 0; span < 30; ++span) {
+    cell.reset(0);
+    cell.book(0.03);
+    for (int frame = 0; frame < 3; ++frame) {
+      cell.on_carried(0.01);
+      cell.on_delay(0.05, 0.045);
+    }
+    cell.correct(now += 1s);
+  }
+  EXPECT_TRUE(cell.admits(0.03));
+}
+
 }  // namespace
 }  // namespace leash::relay

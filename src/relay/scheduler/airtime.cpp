@@ -191,6 +191,8 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
   std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
   line_.correct(now);
   for (const auto& [name, cell] : cells_) {
+    cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
+                        cell->wanted_elsewhere.empty());
     cell->air.correct(now);
     cell->heartbeats = 0;
   }
@@ -200,6 +202,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     OnAir& air = robot.air;
     RadioCell& cell = *air.cell;
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
+    if (robot.wanting(now)) ++cell.robots_wanting;
     air.duty = 1;
     air.calls_each_s = INFINITY;
     air.rationed = false;

@@ -11,6 +11,7 @@ namespace {
 // A turn starts if this much of it fits, and ends only if the resource is this far overbooked.
 constexpr double kMustFit = 0.6;
 constexpr double kMostBooked = 1.25;
+constexpr double kOnlyAloneAt = 2;  // So the load can be cut no further.
 // Retries and trials are not booked. No turn starts while the real load is this much of the room.
 constexpr double kMostUsed = 1.3;
 constexpr double kLatelyS = 0.7;
@@ -143,7 +144,9 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     slow_used_ = used;
     slow_queued_s_ = queued_s_;
   }
-  if (used < std::min(kLoadFallen * slow_used_, kLeisurelyLoad * forecast_) &&
+  const bool is_least =
+      alone_ || (jams_ == 0 && booked_ > kOnlyAloneAt * room() && lately_ < kOnlyAloneAt * booked_);
+  if ((is_least || used < kLoadFallen * slow_used_) && used < kLeisurelyLoad * forecast_ &&
       queued_s_ > kDelayFallen * slow_queued_s_) {
     floor_s_ += std::exchange(queued_s_, 0);
     capacity_ = slow_capacity_;

@@ -18,6 +18,8 @@ class Resource {
 
   // This relay's part of it.
   void set_share(double share) { share_ = share; }
+  // Only one robot wants it. Its load cannot be cut, so no cut could show that a delay is no queue.
+  void set_alone(bool alone) { alone_ = alone; }
   // Starts the count anew, with the load that no turn causes.
   void reset(double standing);
   // A turn always fits alone. Once one has been refused, no later one takes the room it waits for.
@@ -50,6 +52,7 @@ class Resource {
   double forecast_;
   double capacity_;
   double share_ = 1;
+  bool alone_ = false;
   double standing_ = 0;
   double booked_ = 0;
   bool full_ = false;
