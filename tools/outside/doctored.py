@@ -157,7 +157,7 @@ CASES: Cases = [
     ("P4: skipped ticks", lambda run: void_start(run, 6000, 500, 2500)),
     ("P4: skipped ticks", lambda run: void_start(run, 18_000, 17_000, 1500)),
     ("P4: late tick", lambda run: add([run.plan], "t_us", 20_100)),
-    ("P4: no command after a start", lambda run: run.drop(run.rows)),
+    ("P4: no command after a start", lambda run: run.drop(where(run, "motors", robot="pickers:0"))),
     ("P5: not in the log", lambda run: run.drop(run.both(run.plan)[1:])),
     ("P5: not in the log", lambda run: add(run.both(run.plan)[1:], "w", 1e-6)),
     ("P5: not in the log", lambda run: run.drop(
