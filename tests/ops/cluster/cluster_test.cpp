@@ -559,6 +559,23 @@ TEST_F(Cluster, AModelThatHasSlowedIsNamedInPlaceOfAShortPool) {
   }
 }
 
+TEST_F(Cluster, APathThatHasGrownTooLongIsNotPutDownToTheModel) {
+  start(4, 4, 1500ms);
+  for (rig::TestServer& server : servers_) server.latency = 100ms;
+  EXPECT_EQ(status_after(30s)["verdict"]["level"], "well");
+  rig::ShapedLink far(board_, {.delay = 500ms});
+  for (Relay& relay : relays_) {
+    for (const char* server : {"s0", "s1", "s2", "s3"}) relay.port.send_over(far, server);
+  }
+  const Json status = status_after(12s);
+  EXPECT_EQ(status["verdict"]["level"], "fault");
+  EXPECT_THAT(status["verdict"].dump(),
+              testing::Not(testing::ContainsRegex("model_slowed|servers_wrong")));
+  EXPECT_NEAR(status["models"][0]["latency_ms"].get<double>(), 100, 15);
+  far.shape = {};
+  EXPECT_GT(status_after(4s)["metres_per_s"], 0);
+}
+
 TEST_F(Cluster, PlansThatEndBeforeTheyArriveAreTooShortAndNotMalformed) {
   start(1, 6, 500ms);
   for (rig::TestServer& server : servers_) {
