@@ -5,9 +5,9 @@ namespace leash::sim {
 namespace {
 
 TEST(Overload, ARelayThatIsFarTooSlowStillDrivesItsShare) {
-  const auto metres_with = [](int cpu_factor) {
+  const auto metres_with = [](int cpu_factor, int seeds) {
     double sum = 0;
-    for (const int seed : {1, 2, 3}) {
+    for (int seed = 1; seed <= seeds; ++seed) {
       sum += Simulated(fmt::format(R"(
         seed = {}
         duration_s = 20
@@ -17,9 +17,29 @@ TEST(Overload, ARelayThatIsFarTooSlowStillDrivesItsShare) {
                                    seed, cpu_factor))
                  .report.metres;
     }
-    return sum;
+    return sum / seeds;
   };
-  EXPECT_GT(metres_with(100), 0.2 * metres_with(30));
+  // The slower relay's metres vary by a tenth from seed to seed.
+  EXPECT_GT(metres_with(100, 12), 0.2 * metres_with(30, 4));
+}
+
+// A relay that gives every robot a turn at once drives none of them for those six seconds.
+TEST(Overload, AFleetDrivesAgainWhenItsHoldIsLifted) {
+  double metres = 0;
+  for (const int seed : {1, 2, 3}) {
+    metres += Simulated(fmt::format(R"(
+      seed = {}
+      warmup_s = 30
+      duration_s = 6
+      limits.expire_after_ms = 1500
+      relays = {{count = 1, cpu_factor = 100}}
+      robots = {{count = 100, frame_kb = 4}}
+      servers = {{count = 50}}
+      orders = [{{at_s = 20, for_s = 10, verb = "hold"}}])",
+                                    seed))
+                  .report.metres;
+  }
+  EXPECT_GT(metres, 30);
 }
 
 }  // namespace

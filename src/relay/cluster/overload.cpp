@@ -27,7 +27,7 @@ constexpr Duration kLongestOwnPeriod = 200ms;
 
 }  // namespace
 
-void Overload::on_load(Instant now, double busy_share) {
+void Overload::on_load(Instant now, double busy_share, bool held) {
   const Duration fall = shed_at_ > now - kWaryFor ? 0s : kThrottleFall;
   const Duration step = from_seconds(kThrottleGainS * (busy_share - kComfortable));
   // Once turns are cut, heartbeats and offers are cut in the same proportion.
@@ -39,7 +39,7 @@ void Overload::on_load(Instant now, double busy_share) {
   if (busy_share > kOverloaded) {
     shed_at_ = now;
     usable_ = std::max(0.1, usable_ * 0.9);
-  } else if (busy_share < kRecovered) {
+  } else if (busy_share < kRecovered && !held) {
     usable_ =
         std::min(1.0, usable_ + 0.01 + (kRecovered - busy_share) * std::min(0.25, usable_ / 2));
   }

@@ -12,8 +12,9 @@ namespace leash::relay {
 
 class Overload {
  public:
-  // As Relay::on_load().
-  void on_load(Instant now, double busy_share);
+  // As Relay::on_load(). While most robots are `held` by an order, time to spare wins no turns
+  // back: all of those robots will return at once.
+  void on_load(Instant now, double busy_share, bool held);
 
   // The most time that it asks for, beyond the usual, between one node's heartbeats or offers.
   [[nodiscard]] Duration throttle() const { return throttle_; }

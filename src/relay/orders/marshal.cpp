@@ -131,6 +131,14 @@ void Marshal::maintain(Instant now) {
   std::erase_if(last_heard_, [&](const auto& entry) { return now - entry.second > kMissedFor; });
 }
 
+bool Marshal::holds_most() const {
+  int lead = 0;
+  for (const RobotLink& robot : fleet_.robots()) {
+    if (robot.attached()) lead += robot.orders.held ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& order) const {
   const orders::Id id = orders::id_of(order);
   if (replica_.book().find(id) == nullptr) return Answering::UNHEARD;

@@ -26,6 +26,8 @@ class Marshal {
   // After anything that may have changed the Replica.
   void follow(Instant now);
   void maintain(Instant now);
+  // Of the robots that this relay steers.
+  [[nodiscard]] bool holds_most() const;
 
   // Adds the robots that the order is for. It need not have been given.
   void call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const;
