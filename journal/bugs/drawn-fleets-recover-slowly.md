@@ -21,6 +21,8 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 | --- | --- | --- |
 | 830083 | It passed with the fix above, and fails again: its two robots take turns. | Each time that the server suspends its batches, frames wait, and the share of its slots that turns may book falls to 0.6. Then only one turn fits. One robot fills no batch, so its calls cost twice what was booked, frames still wait, and the share stays down. No mend was tried: it needs bookings that know how full batches will be. |
 | 910845 | Half of the robots drove 2.2 s after a relay's long overload, against 2. | The relay takes on work again by steps, from a tenth, and has all of it after 3 s. Larger steps were not tried: they are what [keeps it from collapsing](../overload.md). |
+| 7710128 | 7 of 22 robots drove within 2 s of a relay's long overload. | As 910845: 1.4 s after the fault, the relay had taken on 70% of its turns. It also held nine robots to be unservable then, which was not traced. |
+| 871075 | Neither robot drove after two slow spells. | The search's own. The spells overlap, so the model is 582 times slower, and takes 20 s to give up a call. All four slots were in such calls until 13 s after the last fault. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
 | 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |
 
