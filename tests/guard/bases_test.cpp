@@ -143,6 +143,12 @@ TEST_F(Gap, TheReportSaysHowFarTheWheelsAreBehind) {
   EXPECT_EQ(guard_.tick(guard_.next_tick_at(), {.wheels_behind = 33ms}).wheels_behind, 33ms);
 }
 
+TEST_F(Gap, ALateCommandDoesNotKeepAKeeperGoingThroughAFreeze) {
+  const Command late = guard_.tick(guard_.next_tick_at(), kRenews).command.value();
+  guard_.sent(late.accept_by + 1us);
+  EXPECT_FALSE(guard_.tick(guard_.next_tick_at() + 1us, kRenews).command);
+}
+
 TEST_F(Gap, ALocalStopDoesNotWaitForTheExpiry) {
   tick();
   const Command command = tick({.local_stop = true});
