@@ -24,6 +24,12 @@ int quarters_if_lost(const Limits& limits, const Schedule& running, const Comman
   return quarters;
 }
 
+// P1 lets no base take the command after this.
+Instant stale_after(const Limits& limits, const Schedule& running, const Command& command,
+                    bool starts) {
+  return std::min(command.valid_until, starts ? running.captured + limits.accept_within : kNever);
+}
+
 }  // namespace
 
 Report Pacer::begin_tick(Instant now, Timing timing) {
@@ -120,6 +126,14 @@ void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
   if (report.shortened) report.time_for_step = waits_until(now) - timing_.steps_from;
   report.not_before = not_before(now, next.velocity, report.shortened);
   report.send_by = send_by(lease, next, report.started);
+  if (limits_.base.is_keeper()) {
+    // A stall and the link's round trip can fill a tick, so the wait must take nothing from them.
+    // A keeper slews, and no late command can jerk its wheels.
+    const Instant began = grid_.start_of(tick_);
+    const Duration waited = std::clamp(report.not_before, began, began + kLongestWait) - began;
+    next.accept_by = std::min(next.accept_by + waited,
+                              stale_after(limits_, lease.running(), next, report.started));
+  }
   if (next.source != Source::kStop) report.schedule = lease.running().id;
   report.command = last_ = next;
   decided_at_ = now;
@@ -170,8 +184,7 @@ Instant Pacer::valid_until(const Schedule& running, Source source, int quarters)
 Instant Pacer::accept_by(const Lease& lease, const Command& next, const Report& report,
                          int quarters) const {
   const bool starts = report.started;
-  Instant by = std::min(next.valid_until, next_tick_at());
-  if (starts) by = std::min(by, lease.running().captured + limits_.accept_within);
+  const Instant by = std::min(stale_after(limits_, lease.running(), next, starts), next_tick_at());
   if (last_.velocity == Velocity{} || lease.blends_on(tick_)) return by;
   // A step from a rise that the base never got may be no slower than what it holds.
   if (!lease.follows_schedule(tick_) && !report.sent_late)

@@ -181,9 +181,42 @@ TEST_F(Gap, AJoinNeedsNeitherARenewalNorAGentlerStart) {
   EXPECT_EQ(tick(kRenews, 12ms).velocity.linear_um_s, 330'000);
 }
 
+TEST_F(Gap, ATickThatWasPutOffLeavesTheLinkItsWholeTime) {
+  // Tick 10 could step from `wait` into its period, and a stall holds it until `late`.
+  const auto accepted_for = [&](Duration wait, Duration late) {
+    const Report report =
+        Guard(guard_).tick(kGrid.start_of(10) + late, {}, {.steps_from = kGrid.start_of(9) + wait});
+    EXPECT_LE(report.send_by, kGrid.start_of(11));
+    return report.command.value().accept_by - kGrid.start_of(10);
+  };
+  EXPECT_EQ(accepted_for(-1ms, 0ms), 20ms);
+  EXPECT_EQ(accepted_for(3ms, 3ms), 23ms);
+  EXPECT_EQ(accepted_for(7ms, 7ms), 25ms) << "the lease expires";
+  EXPECT_EQ(accepted_for(7ms, 19ms), 27ms) << "it brakes";
+  EXPECT_EQ(accepted_for(12ms, 19ms), 20ms + kLongestWait);
+}
+
+struct LongGap : Gap {
+  LongGap() : Gap({.expire_after = 800ms, .base = kOnKeeper.base}) {}
+};
+
+TEST_F(LongGap, ATickThatWasPutOffStartsNoPlanPastItsAgeLimit) {
+  give(2, 10, kGrid.start_of(11) + 1ms);
+  const Report report =
+      guard_.tick(kGrid.start_of(10) + 5ms, {}, {.steps_from = kGrid.start_of(9) + 5ms});
+  ASSERT_TRUE(report.started);
+  EXPECT_EQ(report.command.value().accept_by, kGrid.start_of(11) + 1ms);
+}
+
 struct StampedGap : Gap {
   StampedGap() : Gap(with_stamped_deadlines({}, 10ms)) {}
 };
+
+TEST_F(StampedGap, NoOtherBaseTakesACommandAfterItsTick) {
+  const Report report =
+      guard_.tick(kGrid.start_of(10) + 3ms, {}, {.steps_from = kGrid.start_of(9) + 3ms});
+  EXPECT_EQ(report.command.value().accept_by, kGrid.start_of(11));
+}
 
 TEST_F(StampedGap, RestAfterARenewalIsAwaitedForTheLagToo) {
   tick();

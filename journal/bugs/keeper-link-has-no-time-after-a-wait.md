@@ -1,0 +1,19 @@
+# A stall in a tick that was put off leaves a keeper's link no time
+
+Area: bases. Status: fixed.
+
+**Found by** the simulator's search, and by drawn fleets of keepers that stall for 11 ms.
+
+**How it showed.** P4 broke: a tick "came too late for the base", and the robot braked to rest.
+
+**Cause.** After one stall, a ramp's ticks are put off by up to 7.7 ms, which leaves 12 ms for the next stall. A keeper's link may
+take 8 ms, which also leaves 12. Both counted on the same 8 ms. A wait of 7.5 ms, 9.6 ms more in a stall and a round trip of 6 ms make 23 ms.
+
+**Fix.** A keeper's `accept_by` is put off as much as the tick was, but never past the lease's expiry or `accept_within_ms`. The command must
+still be sent within its tick. The next tick waits for the answer until then. A keeper slews, so the late command cannot jerk its wheels.
+
+The other design was to take the round trip off the longest wait. It was not built: at 115,200 baud, a ramp that ran 0.5 ms late would end its lease.
+
+**Test.** `Gap.ATickThatWasPutOffLeavesTheLinkItsWholeTime`, and `ShortStallsInARampCostNoTickOnAKeepersSlowLink` in the fleet's tests.
+
+**Cost.** None while no tick is put off.
