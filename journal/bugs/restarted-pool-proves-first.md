@@ -12,6 +12,7 @@ hears that joins after its current call. Its offers now name its version before 
 
 **Cost.** A fleet that starts with its servers proves sizes in service again. `scenarios/batching.toml` over 40 s on seed 21 drives 13.92 m per server-second, against 13.84.
 
-**Limit.** One slot counts as something. While a relay keeps a few slots, restarted servers prove their sizes first, however short the pool is.
+**What failed.** That rule alone. Where one server of six came back 3 s before the rest, it ended the plea, and the fleet had plans for 30% of the time for 20 s more.
+So a relay that is short of slots also sends a negative level to servers that have a model but do not serve, while half of its pool is out of use. A relay of 0.4.0 does not.
 
-**Tests.** `ServedFleet.RobotsWithNothingElseDoNotWaitForARestartedPoolsProofs`, and that seed in `search_test`.
+**Tests.** `ServedFleet.IsNotLeftToTheFirstServerOfARestartedPool`, `ServedFleet.RobotsWithNothingElseDoNotWaitForARestartedPoolsProofs`, and that seed in `search_test`.

@@ -334,14 +334,15 @@ leash.serve(lambda _: steady(0.5), version="a", port=PORT, tls=tls)""")
     site.robot().drives()
 
 
-@pytest.mark.parametrize("seeded", [False, True])
-def test_a_sampling_policy_is_proved_only_with_a_seed_for_each_row(site, seeded):
+@pytest.mark.parametrize("name", ["", "ignored", "seed"])
+def test_a_sampling_policy_is_proved_only_with_a_seed_for_each_row(site, name):
+    seeded = name == "seed"
     model = serve(site, """
 def infer(inputs):
     seeds = inputs.get("seed", np.random.randint(2 ** 31, size=(len(inputs["prompt"]), 1)))
     return 0.4 + 0.1 * leash.noise(seeds, (20, 2))
 leash.serve(infer, version="flow", port=PORT, batched=True)""")
-    keys = SMALL + "max_batch = 5\n" + 'seed.name = "seed"' * seeded
+    keys = SMALL + "max_batch = 5\n" + (name and f'seed.name = "{name}"')
     done = site.leash("server", site.server_config("gpu", model.url, keys), "--check")
     assert ("each row got its own answer" in done.stdout) == seeded, done.stdout + done.stderr
     assert seeded or "model.seed.name" in done.stdout + done.stderr
@@ -374,3 +375,23 @@ model.serve(port=PORT)""")
     robots[0].drives(0.2, 60)
     assert not [tick for robot in robots for tick in robot.ticks()
                 if tick[2] * (1 if robot.number % 2 else -1) < 0]
+
+
+def test_a_robot_with_no_other_server_does_not_wait_for_sizes_to_be_proved(site):
+    """Until a robot's frame has come, each call takes 0.2 s, so all sizes would take about 20 s."""
+    model = serve(site, """
+real = False
+def infer(inputs):
+    global real
+    real = real or "to the dock" in inputs["prompt"]
+    rows = len(inputs["prompt"])
+    if not real:
+        print(f"{rows} made-up rows", flush=True)
+        time.sleep(0.2)
+    return [steady(0.5)] * rows
+leash.serve(infer, version="flow", port=PORT, batched=True)""")
+    robot = site.robot("to the dock")
+    server = site.server(model.url, SMALL + "max_batch = 64")
+    robot.drives(0.2, 60)
+    assert "64 made-up rows" not in site.said(model.name)
+    assert "before joining the pool" in site.said(server.name)

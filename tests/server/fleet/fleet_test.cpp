@@ -153,6 +153,21 @@ TEST(ServedFleet, RobotsWithNothingElseDoNotWaitForARestartedPoolsProofs) {
   }
 }
 
+TEST(ServedFleet, IsNotLeftToTheFirstServerOfARestartedPool) {
+  const sim::Simulated run(R"(
+    duration_s = 18
+    warmup_s = 0
+    robots = {count = 16, camera_ms = 35, trip_m = [400, 500]}
+    servers = {count = 6, median_ms = 72, tail_share = 0, batch = 16, batch_cost = 0.13, compile_ms = 1000}
+    faults = [{at_s = 4, for_s = 2, kind = 'kill', target = 'pool:0'},
+              {at_s = 4, for_s = 5, kind = 'kill', target = 'pool:1-5'}])");
+  double share = 0;
+  for (std::size_t second = 12; second < 18; ++second) {
+    share += run.report.fresh_share_by_second.at(second) / 6;
+  }
+  EXPECT_GT(share, 0.55);
+}
+
 TEST(ServedFleet, TheWaitInABatcherWithNoDelayIsNotTakenForItsPace) {
   EXPECT_GT(metres_on("slots = 32, dynamic_batch = 16", 20), 0.81 * metres_on("batch = 16", 20));
 }
