@@ -18,3 +18,6 @@ probably the trials that remain, since each stops the robots of a lone slot: see
 **Test.** That trial, in `tools/checks/search`.
 
 **Cost.** A model with a `batch_cost` over about 0.5 reaches large batches later, where small ones are of no use.
+
+**Open.** On seed 7720090, a 361 ms model with `batch_cost = 0.05` keeps 90% of single calls' metres from 12 to 42 s. It does so whether or not servers join early, and it passed
+before sizes were tried on made-up frames. The cause has not been traced. `tests/known-bugs/relay/slow-model-pays-for-proofs.py` shows it.
