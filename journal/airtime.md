@@ -80,7 +80,6 @@ second each, and under 2.5 on one slow cell. The fake model cannot show what tha
 
 ## Open
 
-- Robots that start together in a cell that carries a fifth of their frames scatter over the relays:
-  `tests/known-bugs/relay/swamped-cell-scatters-robots.py`.
+- Robots that [start together in a swamped cell](bugs/handshakes-swamp-a-cell.md) drive a quarter less at first with four relays than with one.
 - A robot whose frames take its second radio is still booked on the cell that it names.
 - Access points on one channel are booked apart, until frames queue.

@@ -149,6 +149,18 @@ TEST_F(Networks, AnExpeditedPacketCarriesTheDscp) {
   EXPECT_EQ(sniffer.next(loop).second, 46);
 }
 
+TEST_F(Networks, ADialSucceedsWhereOnlyMarkedOrOnlyUnmarkedPacketsPass) {
+  for (const bool marked : {true, false}) {
+    Peer far(loop, RelayKeys{"relay-b", keyring});
+    Peer robot(loop, key_of("picker"));
+    for (TappedSocket* socket : {&far.socket, &robot.socket}) {
+      socket->tap = [=](std::string_view) { return socket->last_to.expedited == marked; };
+    }
+    const LinkId link = robot.network.dial(far.address());
+    EXPECT_TRUE(run_until(loop, [&] { return robot.links.contains(link); })) << marked;
+  }
+}
+
 TEST_F(Networks, HeartbeatsAreExpeditedUnlessThatCouldCostAFrame) {
   struct HeldClock final : Clock {
     [[nodiscard]] Instant now() const override { return held.value_or(system_clock().now()); }

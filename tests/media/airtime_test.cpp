@@ -25,6 +25,25 @@ TEST(Airtime, ACellThatIsAskedForThriceItsAirDoesNotJam) {
   EXPECT_LT(run.report.unused_frame_share, 0.4);
 }
 
+TEST(Airtime, RobotsThatStartTogetherInASwampedCellDriveWithFourRelaysToo) {
+  const auto metres_with = [](int relays) {
+    double metres = 0;
+    for (const int seed : {1, 2, 3}) {
+      metres += Simulated(fmt::format(R"(seed = {}
+        duration_s = 20
+        limits.expire_after_ms = 1500
+        relays.count = {}
+        robots = {{count = 60, views = 2, frame_kb = 33}}
+        servers = {{count = 20}}
+        radios = {{cells = 1, mbit_s = [26]}})",
+                                      seed, relays))
+                    .report.metres;
+    }
+    return metres;
+  };
+  EXPECT_GT(metres_with(4), 0.67 * metres_with(1));
+}
+
 TEST(Airtime, AFullCellLeavesItsSlotsToTheOthers) {
   const Simulated run(R"(duration_s = 20
     limits.expire_after_ms = 1500

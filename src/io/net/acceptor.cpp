@@ -61,7 +61,7 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
     expire();
   }
   if (reply.empty()) ++endpoint_.stats.refused_packets;
-  endpoint_.send(from, reply);
+  endpoint_.send(from.expedited_if(is_expedited(nonce)), reply);
 }
 
 std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view proof) {
@@ -81,7 +81,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   };
   std::string reply;
   if (handshake->dtls->take_proof(proof, key_for, reply)) {
-    endpoint_.send(from, reply);
+    endpoint_.send(from.expedited_if(is_expedited(handshake->nonce)), reply);
     note_finished(handshake->nonce + to_string(from));
     return Session{std::move(handshake->dtls), from, claim->node(), *claim};
   }

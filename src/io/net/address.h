@@ -34,6 +34,8 @@ struct Address {
   Ip via{};
   bool expedited = false;  // Marked with the DSCP that Wi-Fi sends ahead of other traffic.
 
+  [[nodiscard]] Address expedited_if(bool marked) const { return {ip, port, outlet, via, marked}; }
+
   bool operator==(const Address& other) const {
     return ip == other.ip && port == other.port && outlet == other.outlet;
   }

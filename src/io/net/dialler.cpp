@@ -61,10 +61,15 @@ void Dialler::try_again(LinkId link) {
   std::string hello;
   dial.address = address;
   dial.claim = key.claim;
-  dial.dtls = Dtls::dial(key, hello);
+  // In a swamped radio cell only a marked attempt ends in time, and some networks drop all marked.
+  dial.expedited = (dial.attempts - 1) / addresses.size() % 2 == 1;
+  while (hello.empty() || is_expedited(hello_nonce(hello)) != dial.expedited) {
+    hello.clear();
+    dial.dtls = Dtls::dial(key, hello);
+  }
   dial.awaited = PacketKind::kCookie;
   dial.sent = endpoint_.now();
-  endpoint_.send(address, hello);
+  endpoint_.send(address.expedited_if(dial.expedited), hello);
 }
 
 std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from, PacketKind kind,
@@ -93,7 +98,7 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   dial.retry.set(endpoint_.now() + dial.patience);
   dial.slowest_reply = std::max(dial.slowest_reply, endpoint_.now() - dial.sent);
   dial.sent = endpoint_.now();
-  endpoint_.send(from, answer);
+  endpoint_.send(from.expedited_if(dial.expedited), answer);
   return {};
 }
 

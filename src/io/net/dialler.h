@@ -37,6 +37,7 @@ class Dialler {
     Timer retry;
     Duration patience{};
     std::size_t attempts = 0;
+    bool expedited = false;  // This attempt.
     std::optional<Address> address;
     Claim claim;
     std::unique_ptr<Dtls> dtls;

@@ -34,6 +34,9 @@ PacketKind kind_of(std::string_view packet);
 
 // The same in each copy of one kHello, and in no other.
 std::string_view hello_nonce(std::string_view hello);
+// Whether both ends mark that handshake's packets. A relay keeps nothing before the cookie, and a
+// network may clear marks, so one bit of the nonce says it.
+inline bool is_expedited(std::string_view nonce) { return (nonce.back() & 1) != 0; }
 
 // What a kData packet says in the clear. It is proved only once the packet opens.
 struct RecordId {

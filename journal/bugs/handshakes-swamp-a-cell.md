@@ -1,0 +1,18 @@
+# Handshakes keep a swamped cell full
+
+Area: radio. Status: fixed.
+
+**Found by** a model testing the booking of air. Sixty simulated robots that started together, in a cell that carries a fifth of their
+frames, drove 0 to 2 m in 20 s with four relays, and 110 to 133 m with one.
+
+**Cause.** Only 22 robots ever got a link. Handshakes were not marked, so they waited behind the first frames for longer than an attempt
+lasts. Each of the other robots then dialled every relay again and again, and the cell never emptied. Trials and the race of frames were
+suspected at first, but the robots sent only about 10 frames and 30 stand-ins a second.
+
+**Fix.** Every second attempt of a dial is marked EF, and the relay replies in kind. The first is unmarked, since some networks drop EF.
+One bit of the hello's nonce tells the relay which. Marking every attempt drove no further: 76 m on two seeds, against 69 to 94 on four.
+
+**Test.** `Airtime.RobotsThatStartTogetherInASwampedCellDriveWithFourRelaysToo`, `Networks.ADialSucceedsWhereOnlyMarkedOrOnlyUnmarkedPacketsPass`.
+
+**What is left.** Four relays drive about three quarters as far as one. Each books the whole cell until it has heard from the others, so a third
+of the robots seem too late after the first jam, and trials clear about one every two seconds. Standbys' heartbeats take air too.
