@@ -47,6 +47,14 @@ TEST_F(RecordTest, ACallThatWasGivenUpNeverMakesItLookFaster) {
   EXPECT_GT(pace_s(), 0.5);
 }
 
+TEST_F(RecordTest, AFirstCallThatHadNoTimeSetsNoPace) {
+  Record untimed;
+  untimed.add_time(0.001, true, kSpread);
+  EXPECT_EQ(untimed.pace(kSpread).calls, 0);
+  untimed.add_time(0.45, true, kSpread);
+  EXPECT_EQ(untimed.pace(kSpread).calls, 1);
+}
+
 TEST_F(RecordTest, TheServersReportHoldsUnlessThePathIsPlainlySlower) {
   record_.on_report(0.29, 64);
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);

@@ -13,6 +13,8 @@ constexpr double kReportedCalls = 64;
 constexpr double kReportedChange = 0.2;
 // How much longer a call that was given up is taken to have needed, as a logarithm.
 constexpr double kMostUnseen = 0.15;
+// A first call that was given up sooner had no chance: its frame came with no time left.
+constexpr double kLeastTellingS = 0.1;
 constexpr double kFar = 2.3;  // Standard deviations.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
@@ -24,7 +26,7 @@ bool Record::add_time(double time_s, bool given_up, double spread, int slots, in
   const Pace before = pace(spread);
   double log_s = std::log(std::max(time_s, 1e-3));
   if (given_up) {
-    if (before.calls > 0 && log_s < before.log_s) return false;
+    if (before.calls > 0 ? log_s < before.log_s : time_s < kLeastTellingS) return false;
     log_s += std::min(spread, kMostUnseen);
   }
   const double far = kFar * spread;
