@@ -14,6 +14,6 @@ still be sent within its tick. The next tick waits for the answer until then. A 
 
 The other design was to take the round trip off the longest wait. It was not built: at 115,200 baud, a ramp that ran 0.5 ms late would end its lease.
 
-**Test.** `Gap.ATickThatWasPutOffLeavesTheLinkItsWholeTime`, and `ShortStallsInARampCostNoTickOnAKeepersSlowLink` in the fleet's tests.
+**Test.** `Gap.ATickThatWasPutOffLeavesTheLinkItsWholeTime`, and `Sim.ShortStallsInARampCostNoTickOnAKeepersSlowLink`.
 
 **Cost.** None while no tick is put off.

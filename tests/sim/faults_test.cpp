@@ -44,6 +44,17 @@ TEST(Sim, TheLogDoesNotConfirmACommandThatLeftLate) {
   EXPECT_GT(run.report.verdict.unconfirmed_commands + run.report.verdict.discarded_commands, 0);
 }
 
+// The first of each pair puts a ramp's ticks off. The link is a line of 115,200 baud.
+TEST(Sim, ShortStallsInARampCostNoTickOnAKeepersSlowLink) {
+  const Simulated run(R"(
+    duration_s = 20
+    robots = [{count = 4, base = "keeper", base_link_ms = 3.6}]
+    servers = [{count = 8}]
+    faults = [{kind = "pause", target = "pickers", at_s = 1, for_s = 0.011, every_s = 0.4013},
+              {kind = "pause", target = "pickers", at_s = 1.089, for_s = 0.011, every_s = 0.4013}])");
+  EXPECT_EQ(run.report.verdict.missed_ticks, 0);
+}
+
 TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   const auto metres_with = [](int cpu_factor) {
     return Simulated(fmt::format(R"(

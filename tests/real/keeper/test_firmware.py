@@ -63,6 +63,8 @@ def check_log(firmware, robot):
     # Only a tick's command is sent twice. One between ticks repeats a speed that is in the log.
     moving = [command for _, command in firmware.taken() if command.v]
     assert len(rows) >= sum(command[1:3] in firmware.copied for command in moving)
+    once = {command[1:3] for command in moving} - firmware.copied
+    assert not any((boot, number + 1) in once for boot, number in once), "one renewal a tick"
     speeds = {round(float(row["v"]), 6) for row in robot.rows()}
     assert {round(command.v, 6) for command in moving} <= speeds
 
