@@ -11,15 +11,26 @@ namespace {
 
 constexpr Duration kUsualTrialPeriod = 1s;
 constexpr Duration kShortestTrialPeriod = 250ms;
+constexpr Duration kLongestTrialPeriod = 10s;
 constexpr Duration kTrialSlack = kShortestTrialPeriod / 2;
 // The frames of robots that can be served make better probes, so they have this long to come.
 constexpr Duration kProbeLeftFor = 1s;
 // Of one frame. While most servers are out, few robots have turns, and so few frames come.
 constexpr int kMostCopies = 3;
 
+// On a full tier a trial costs more than its slot time: the frame that it holds up brakes a robot.
+// That is seldom worth it for a robot whose limits no plan has ever kept.
+Duration trial_period(const RobotLink& robot, const Tier& tier) {
+  const Breaker& breaker = robot.standing.versions.of(tier.version).breaker;
+  const bool unsuited = !robot.standing.proven && breaker.cause() == wire::OVER_LIMITS;
+  if (!unsuited || tier.needed == 0 || RetryBudget::has_spare_slot(tier)) return kUsualTrialPeriod;
+  return std::min(breaker.failures() * kUsualTrialPeriod, kLongestTrialPeriod);
+}
+
 bool may_try(Instant now, const RobotLink& robot, const Tier& tier, Pool& pool) {
   const Instant tried = robot.standing.versions.of(tier.version).tried;
-  return now + kTrialSlack >= tried + kUsualTrialPeriod && pool.retries.allows(now, tier, tried);
+  return now + kTrialSlack >= tried + trial_period(robot, tier) &&
+         pool.retries.allows(now, tier, tried);
 }
 
 // A bit for each tier that a trial may go to now. Those that were wrong take it in turn.

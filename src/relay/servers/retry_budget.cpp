@@ -12,13 +12,13 @@ constexpr double kSavedForS = 10;
 constexpr double kLeastSavingsS = 1;
 constexpr Duration kPlaceKeptFor = 1500ms;  // Robots ask each second.
 
-bool has_spare_slot(const Tier& tier) {
+}  // namespace
+
+bool RetryBudget::has_spare_slot(const Tier& tier) {
   if (tier.is_short) return false;
   if (tier.needed == 0 && tier.lent() >= tier.slots()) return true;
   return 2 * tier.retries + 1 <= tier.lent() - tier.needed;
 }
-
-}  // namespace
 
 void RetryBudget::earn(Duration elapsed, int slots) {
   const double rate = kRetryShare * std::max(1, slots);

@@ -9,6 +9,8 @@ namespace leash::relay {
 
 class RetryBudget {
  public:
+  // A retry there would take nothing from any turn.
+  static bool has_spare_slot(const Tier& tier);
   // The relay has had so many `slots` for the time that has `elapsed`.
   void earn(Duration elapsed, int slots);
   // Whether a retry may go to the tier, for something that was last `tried` then. While time is
