@@ -23,6 +23,11 @@ When the steering relay of 100 simulated robots was killed, the mean time withou
 180 and 187 ms after. The longest were 480 and 500, against 460 and 540. With grants, on private links, `batching` went from 11.53 to 11.66 m
 per server-second, and `empty` and `strict-board` did not move. On shared radios `heartbeats` went from 1.34 to 1.64.
 
+With 64 real robots on a busy machine, three runs of each build in turn killed, paused and cut off the steering relay. The nine
+failovers' mean lapses were 154 to 209 ms before, and the longest lapse 1,560. After, eight were 132 to 166 ms. The ninth, a cut, was 358 ms,
+with a longest of 740. One of six further cuts was alike. In both, the fleet failed over as usual and faltered three seconds later, and the
+run refused 73 to 106 plans as `missed_tick`, against under 20. The cause is not known.
+
 ## What failed
 
 - Signs of life at first made the roster take the primary for unproven. Robots kept a third link, half of them failed over to a reserve, and
