@@ -20,6 +20,9 @@ A robot moves because its relay is dead, because the standby has been clearly be
   A relay also says plainly that its servers are broken, where it used to report a false single slot.
 - **Large sites.** Beyond four cells, hashing deals servers out, and relays differ by a quarter through chance alone. Robots followed the luckiest. The standby must now hear twice as many slots.
 
+With 10,000 batching robots on 100 relays (seconds 12 to 18, one seed), the fullest relay had 188 robots where the mean was 100. Before, it had 852 where the mean was 124.
+In 40 s of `everyday`, `batching` and `cameras` on shared radios, robots moved 0, 0 and 57 times. Both comparisons include the thinner heartbeats and the booking of airtime.
+
 ## What failed
 
 | attempt | result |

@@ -16,10 +16,10 @@ Schedule ending(const Limits& limits, Duration left, const Steps& steps = Steps(
       .value();
 }
 
-TEST(TimeoutBase, ALeasesLastTickNeedOnlyBeginInTimeForItsCommandToArrive) {
+TEST(TimeoutBase, ALeasesLastTickEndsAWholeTimeoutBeforeTheExpiry) {
   const Limits limits{.base = timing_out(40ms)};
-  EXPECT_EQ(ending(limits, 14ms).brake_tick, 4);
-  EXPECT_EQ(ending(limits, 14ms - 1us).brake_tick, 3);
+  EXPECT_EQ(ending(limits, 20ms).brake_tick, 4);
+  EXPECT_EQ(ending(limits, 20ms - 1us).brake_tick, 3);
   EXPECT_EQ(ending(limits, 39ms, Steps(kFlatOut, 4)).brake_tick, 1) << "its steps end in that tick";
 }
 

@@ -100,7 +100,7 @@ TEST(Schedule, ALeaseThatWillBeEasedEndsWellBeforeTheBaseLapses) {
   EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime).value().brake_tick, 25);
   EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime - 1us).value().brake_tick, 24);
   EXPECT_EQ(lease_length(kEased), 486ms);
-  EXPECT_EQ(lease_length({.base = timing_out(40ms), .stop_within_um = 1}), 466ms);
+  EXPECT_EQ(lease_length({.base = timing_out(40ms), .stop_within_um = 1}), 460ms);
 }
 
 TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
