@@ -8,3 +8,5 @@ Area: audit. Status: fixed.
 In the second, a timeout base rested at 286 ms, and the woken robot's zero came before the base's own row. The audit took each row's time for the time of rest.
 
 **Fix.** For every base, a rest that a row only confirms is timed from the speed and the brake of the row before. A model that had written neither the blend nor the keeper made the change.
+
+A third case had a keeper's wheels at rest before its last braking command, and then a kill. That stop is no longer timed by the next boot's first row.
