@@ -2,6 +2,7 @@
 import asyncio
 import json
 import secrets
+import socket
 import struct
 import sys
 import threading
@@ -129,12 +130,12 @@ class Openpi:
         )
         self.port = free_port()
         self.url = f"ws://127.0.0.1:{self.port}"
+        self.socket = socket.create_server(("127.0.0.1", self.port))
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         threading.Thread(target=lambda: asyncio.run(self.serve()), daemon=True).start()
 
     async def serve(self):
-        async with websockets.serve(
-            self.talk, "127.0.0.1", self.port, max_size=None, compression=None
-        ):
+        async with websockets.serve(self.talk, sock=self.socket, max_size=None, compression=None):
             await asyncio.Future()
 
     async def talk(self, connection):
