@@ -18,5 +18,5 @@ One bit of the hello's nonce tells the relay which. Marking every attempt drove 
 of the robots seem too late after the first jam, and trials clear about one every two seconds. Standbys' heartbeats take air too.
 
 With real processes, the same fleet's status said that a call "took 1 ms". An untimed server took its pace from a call that was given up
-at once. Such a call now sets no pace: `RecordTest.AFirstCallThatHadNoTimeSetsNoPace`. The status can still call sound servers too slow:
-`tests/known-bugs/relay/swamped-cell-blames-servers.py`.
+at once. Such a call now sets no pace: `RecordTest.AFirstCallThatHadNoTimeSetsNoPace`. The status also called sound servers too slow:
+that is [mended too](swamped-cell-blames-servers.md).

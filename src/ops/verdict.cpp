@@ -31,6 +31,8 @@ constexpr std::uint32_t kReasonComesMs = 1900;
 constexpr std::size_t kNamesInASentence = 3;
 // Of the time wanted. A robot with plans for so much of it does not creep.
 constexpr double kPlainlyDrives = 0.74;
+constexpr auto kEffectsOfNoAir = std::to_array<std::string_view>(
+    {"calls_late", "robots_without_plans", "robots_creeping", "stalled"});
 
 using Names = std::vector<std::string_view>;
 
@@ -234,7 +236,21 @@ class Judge {
     tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
     tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
          "failing, or answering wrongly");
-    tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare, "too slow");
+    if (!most_robots_lack_air()) {
+      return tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare, "too slow");
+    }
+    tell(kSlow, "calls_late", kBenchedWarningShare, kBenchedFaultShare,
+         "missing deadlines, which frames that wait for a full radio may explain");
+  }
+
+  [[nodiscard]] bool most_robots_lack_air() const {
+    std::size_t lacking = 0, wanting = 0;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      if (!wants_to_move(robot.state)) continue;
+      ++wanting;
+      lacking += robot.state.air_lacking() > 0 ? 1 : 0;
+    }
+    return 2 * lacking > wanting;
   }
 
   void judge_relays() {
@@ -427,9 +443,17 @@ class Judge {
         which, part_of(robots, fleet_.robots, "robot"),
         100 * (1 - lacking / static_cast<double>(robots)));
     // A cause goes before its effects.
-    std::rotate(
-        std::ranges::find(findings_.begin(), findings_.end() - 1, "long_waits", &Finding::cause),
-        findings_.end() - 1, findings_.end());
+    const bool swamped = most_robots_lack_air();
+    const auto is_effect = [&](const Finding& found) {
+      return found.cause == "long_waits" ||
+             (swamped && std::ranges::count(kEffectsOfNoAir, found.cause) > 0);
+    };
+    Finding& full = findings_.back();
+    for (const Finding& found : findings_) {
+      if (swamped && is_effect(found)) full.level = std::max(full.level, found.level);
+    }
+    const auto last = findings_.end() - 1;
+    std::rotate(std::find_if(findings_.begin(), last, is_effect), last, findings_.end());
   }
 
   // That alone is not enough for green.

@@ -78,6 +78,19 @@ TEST_F(Verdict, AFewSlowServersAreUsualAndManyAreNot) {
   }
 }
 
+TEST_F(Verdict, ASwampedRadioComesFirstAndItsLateCallsAreNotBlamedOnServers) {
+  first_servers(4, [](ServerState& server) { server.set_health(2); });
+  for (const int each : {0, 1}) {
+    for (RobotState& robot : *relay(each).mutable_robots()) {
+      robot.set_full_cell("dock");
+      robot.set_air_lacking(0.8F);
+    }
+  }
+  next();
+  next();
+  EXPECT_EQ(next_verdict(), "warning radio_full");
+}
+
 TEST_F(Verdict, ServersThatAreColdForAMomentAreNoFaultWhileOthersServe) {
   first_servers(10, [](ServerState& server) { server.set_health(kCold); });
   EXPECT_EQ(next_verdict(), "well none");
