@@ -59,7 +59,7 @@ class Picker:
             self.surprised = True
             robot.set_hold(True)
             threading.Timer(GIVES_WAY_FOR_S, robot.set_hold, [False]).start()
-        if self.name == DIVERTED and self.state[0] > 4.5 and self.state[3] > 0.3:
+        if self.name == DIVERTED and "dock DONE" in self.ended.read_text() and self.state[3] > 0.3:
             self.surprised = True
             robot.insert_task("drive to x=6 y=2", name="spill")
             robot.cancel_task(robot.find_task("bay"))
