@@ -69,9 +69,9 @@ struct ModelSums {
   std::size_t pinned_robots = 0;
 };
 
-Json json_of(std::string_view version, ModelSums& model) {
+Json json_of(const Overview& fleet, std::string_view version, ModelSums& model) {
   Json json = {{"version", as_text(version)}};
-  const auto health = [](const ServerState* server) { return health_of(*server); };
+  const auto health = [&](const ServerState* server) { return fleet.health_of(*server); };
   for (std::size_t i = 0; i < kServerHealths.size(); ++i) {
     json[kServerHealths[i]] = std::ranges::count(model.servers, i, health);
   }
@@ -117,7 +117,7 @@ Json models_json(const Overview& fleet) {
     if (!pin.empty() && is_heard(robot.state)) ++models[pin].pinned_robots;
   }
   Json list = Json::array();
-  for (auto& [version, model] : models) list.push_back(json_of(version, model));
+  for (auto& [version, model] : models) list.push_back(json_of(fleet, version, model));
   return list;
 }
 
@@ -367,7 +367,7 @@ Json servers_json(const Overview& fleet) {
   Json list = Json::array();
   for (const ServerState* server : fleet.servers) {
     list.push_back({{"name", as_text(server->name())},
-                    {"health", kServerHealths[health_of(*server)]},
+                    {"health", kServerHealths[fleet.health_of(*server)]},
                     {"version", as_text(server->model_version())},
                     {"latency_ms", positive_or_null(server->latency_ms())},
                     {"silent_s", server->silent_ms() / 1e3},

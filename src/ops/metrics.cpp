@@ -193,7 +193,8 @@ void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Fin
                 wanted);
   }
   for (const ServerState* server : fleet.servers) {
-    metrics.add("fleet_servers", "Servers, each once.", 1, labels_of(*server, health_of(*server)));
+    metrics.add("fleet_servers", "Servers, each once.", 1,
+                labels_of(*server, fleet.health_of(*server)));
   }
   // With no relay in sight it is not known, and a 0 would have an autoscaler take the pool away.
   if (fleet.relays.empty()) return;

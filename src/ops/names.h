@@ -15,10 +15,11 @@ namespace leash::ops {
 inline constexpr auto kRobotStates = std::to_array<std::string_view>(
     {"parked", "waiting", "driving", "braking", "halted", "unheard", "held", "signed_off"});
 inline constexpr std::size_t kUnheard = 5, kHeld = 6, kSignedOff = 7;
-// Those of relay::ServerHealth, and one for a server that no relay hears.
+// Those of relay::ServerHealth, one for a server that no relay hears, and one for a server whose
+// calls are late for what may be the radio's fault.
 inline constexpr auto kServerHealths =
-    std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard"});
-inline constexpr std::size_t kCold = 1, kSlow = 2, kWrong = 3, kServerUnheard = 4;
+    std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard", "late"});
+inline constexpr std::size_t kCold = 1, kSlow = 2, kWrong = 3, kServerUnheard = 4, kLate = 5;
 // Those of relay::Duty.
 inline constexpr auto kDuties = std::to_array<std::string_view>({"steering", "standby", "reserve"});
 // Those of wire::Cause.

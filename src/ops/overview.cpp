@@ -130,7 +130,9 @@ Overview::Overview(const States& round, const Registry& all)
 
   std::map<std::string_view, std::size_t> steered;
   double settled = 0;  // Robots that hold their links. Two with one key take each other's.
+  int lacking_over_rest = 0;
   for (const auto& [name, robot] : registry.robots()) {
+    if (wants_to_move(robot.state)) lacking_over_rest += robot.state.air_lacking() > 0 ? 1 : -1;
     ++robots_by_state[state_of(robot.state)];
     if (is_heard(robot.state)) ++steered[robot.relay];
     if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
@@ -140,6 +142,7 @@ Overview::Overview(const States& round, const Registry& all)
     }
   }
   std::ranges::stable_sort(troubles, {}, &Trouble::kind);
+  lacks_air = lacking_over_rest > 0;
 
   robots = registry.robots().size() - robots_by_state[kSignedOff];
   if (!states.relays().empty()) figures = figures_of(registry, robots_by_state[kUnheard] > 0);
@@ -163,7 +166,7 @@ Overview::Overview(const States& round, const Registry& all)
   // A server leaves a relay without a word.
   const bool may_be_elsewhere = !unseen.empty() && up > kRelaysOfAServer;
   for (const auto& [name, server] : registry.servers()) {
-    const bool unheard = health_of(server.state) == kServerUnheard;
+    const bool unheard = ops::health_of(server.state) == kServerUnheard;
     if (server.state.leaving() || (unheard && may_be_elsewhere)) continue;
     remembered.push_back(&server.state);
     if (!unheard || server.state.pool().empty()) servers.push_back(&server.state);
@@ -172,11 +175,16 @@ Overview::Overview(const States& round, const Registry& all)
   add_loans(states, pools);
   line = line_to(remembered, states);
   slowdown = slowdown_of(servers);
-  const auto is_well = [](const ServerState* server) { return health_of(*server) == 0; };
+  const auto is_well = [](const ServerState* server) { return ops::health_of(*server) == 0; };
   if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots) &&
       std::ranges::any_of(servers, is_well)) {
     short_pool = short_pool_of(*this);
   }
+}
+
+std::size_t Overview::health_of(const ServerState& server) const {
+  const std::size_t health = ops::health_of(server);
+  return health == kSlow && lacks_air ? kLate : health;
 }
 
 }  // namespace leash::ops

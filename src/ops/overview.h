@@ -61,6 +61,9 @@ struct Overview {
 
   Overview(const States& round, const Registry& all);
 
+  // An index into kServerHealths, in the light of the whole fleet.
+  [[nodiscard]] std::size_t health_of(const ServerState& server) const;
+
   const States& states;
   const Registry& registry;
   std::set<std::string_view> unseen;
@@ -72,6 +75,7 @@ struct Overview {
   std::array<std::size_t, kRobotStates.size()> robots_by_state{};
   std::size_t robots = 0;  // Without those that have signed off.
   std::size_t robots_with_tasks = 0;
+  bool lacks_air = false;  // Most of the robots that want to move do.
   Figures figures;
   std::map<std::string, PoolSums> pools;
   Line line;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ops/names.h"
+#include "wire/site.h"
 
 namespace leash::ops {
 namespace {
@@ -20,6 +21,19 @@ bool is_silent(const ServerState& server) { return health_of(server) == kServerU
 double lower_quartile(std::vector<double> values) {
   std::ranges::sort(values);
   return values[values.size() / 4];
+}
+
+// The most that replicas could lend a site. Its own pool has no cap, and needs one slot to start.
+double most_elastic_slots(const States& states) {
+  double cap = wire::kMostSiteSlots, taken = 0;
+  for (const RelayState& relay : states.relays()) {
+    if (relay.site().has_max_slots()) cap = relay.site().max_slots();
+    for (const ServerState& server : relay.servers()) {
+      if (!server.shared() && !server.pool().empty()) return wire::kMostSiteSlots;
+      if (server.shared() && server.pool().empty()) taken += server.lent();
+    }
+  }
+  return std::max(cap - taken, 1.0);
 }
 
 }  // namespace
@@ -84,7 +98,7 @@ Line line_to(Servers servers, const States& states) {
   std::vector<double> round_trips, queued, losses;
   for (const ServerState* server : servers) {
     if (!server->shared() || server->leaving()) continue;
-    line.state = Line::kCut;
+    line.state = Line::kSilent;
     if (is_silent(*server)) continue;
     round_trips.push_back(server->round_trip_us() / 1e6);
     queued.push_back(round_trips.back() - server->least_round_trip_us() / 1e6);
@@ -123,7 +137,12 @@ std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
   for (const auto& [version, slots] : serving) {
     wanted[version].all += unpinned * slots / std::max(all_serving, 1.0);
   }
-  for (auto& [version, slots] : wanted) slots.elastic = std::max(0.0, slots.all - fixed[version]);
+  double elastic = 0;
+  for (auto& [version, slots] : wanted) {
+    elastic += slots.elastic = std::max(0.0, slots.all - fixed[version]);
+  }
+  const double most = most_elastic_slots(states);
+  for (auto& [version, slots] : wanted) slots.elastic *= most / std::max(elastic, most);
   return wanted;
 }
 

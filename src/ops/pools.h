@@ -35,9 +35,11 @@ void add_loans(const States& states, std::map<std::string, PoolSums>& pools);
 std::string losses_of(const std::map<std::string, PoolSums>& pools);
 
 struct Line {
-  enum State : std::uint8_t { kUnknown, kWell, kThin, kCut };
+  // A site that hears no shared server cannot tell whether they run. Only other sites can show that
+  // its line is cut.
+  enum State : std::uint8_t { kUnknown, kWell, kThin, kSilent, kCut };
   static constexpr auto kStates =
-      std::to_array<std::string_view>({"unknown", "well", "thin", "cut"});
+      std::to_array<std::string_view>({"unknown", "well", "thin", "silent", "cut"});
 
   State state = kUnknown;
   // Most of its shared servers have at least these, so no one pool's trouble counts against the
@@ -54,7 +56,8 @@ Line line_to(Servers servers, const States& states);
 // is under "any" only while there are none.
 struct SlotsWanted {
   double all = 0;
-  double elastic = 0;  // Beyond those of servers that are no pool's replicas.
+  double elastic =
+      0;  // Beyond those of servers that are no pool's replicas, and within the site's cap.
 };
 std::map<std::string, SlotsWanted> slots_wanted(const States& states);
 

@@ -13,6 +13,9 @@
 namespace leash::ops {
 namespace {
 
+// Sites notice a dead pool at different moments, and the last must not make the first seem cut off.
+constexpr std::uint32_t kHeardLaterByMs = 2000;
+
 std::pair<std::string, std::string> split_site(std::string_view given) {
   const std::size_t equals = given.find('=');
   if (equals == given.npos) return {"", std::string(given)};
@@ -49,6 +52,41 @@ SiteSums sums_of(const std::string& name, const Monitor& monitor) {
       name == kUnnamedSite ? "Give the address as SITE=HOST:PORT, so that its site is known."
                            : "The site's line is cut or choked, or its relays are down.");
   return site;
+}
+
+// Replicas come and go, so they are known by their pool.
+std::string_view key_of(const ServerState& server) {
+  return server.pool().empty() ? server.name() : server.pool();
+}
+
+void name_cut_lines(std::vector<SiteSums>& sites) {
+  std::map<std::string_view, std::uint32_t> heard_ms_ago;
+  for (const SiteSums& site : sites) {
+    if (site.fleet->relays.empty()) continue;
+    for (const ServerState* server : site.fleet->servers) {
+      if (!server->shared() || health_of(*server) == kServerUnheard) continue;
+      std::uint32_t& ago =
+          heard_ms_ago.try_emplace(key_of(*server), server->silent_ms()).first->second;
+      ago = std::min(ago, server->silent_ms());
+    }
+  }
+  for (SiteSums& site : sites) {
+    if (site.line.state != Line::kSilent) continue;
+    std::int64_t here_ms = UINT32_MAX, elsewhere_ms = UINT32_MAX;
+    for (const auto& [name, server] : site.fleet->registry.servers()) {
+      const auto heard = heard_ms_ago.find(key_of(server.state));
+      if (!server.state.shared() || heard == heard_ms_ago.end()) continue;
+      here_ms = std::min<std::int64_t>(here_ms, server.state.silent_ms());
+      elsewhere_ms = std::min<std::int64_t>(elsewhere_ms, heard->second);
+    }
+    if (here_ms - elsewhere_ms < kHeardLaterByMs) continue;
+    site.line.state = Line::kCut;
+    std::ranges::replace_if(
+        site.findings, [](const Finding& found) { return found.cause == "pools_silent"; },
+        Finding{Level::kFault, "line_cut",
+                "The site's line is cut, or its pools have no key that it takes: it hears no "
+                "shared server, while other sites hear the same ones."});
+  }
 }
 
 }  // namespace
@@ -125,6 +163,7 @@ void Region::update(Instant now, double unix_s, Polls round) {
     monitors_[name].update(now, unix_s, std::move(poll));
     sites_.push_back(sums_of(name, monitors_[name]));
   }
+  name_cut_lines(sites_);
   std::ranges::stable_sort(sites_, std::greater(), [](const SiteSums& site) {
     return std::pair(site.findings.front().level, -site.fleet->figures.fresh_share.value_or(1));
   });
@@ -145,7 +184,7 @@ std::map<std::string, PoolSums> Region::sum_pools() const {
   std::map<std::string_view, const ServerState*> by_name;
   for (const Monitor& monitor : std::views::values(monitors_)) {
     // Such a site cannot tell which have died since.
-    if (monitor.fleet().relays.empty() || monitor.fleet().line.state == Line::kCut) continue;
+    if (monitor.fleet().relays.empty() || monitor.fleet().line.state == Line::kSilent) continue;
     for (const auto& [name, server] : monitor.fleet().registry.servers()) {
       if (!server.state.shared()) continue;
       const ServerState*& best = by_name[name];
@@ -162,16 +201,10 @@ void Region::sum_findings(const std::map<std::string, PoolSums>& pools) {
   findings_.clear();
   const std::string losses = losses_of(pools);
   if (!losses.empty()) findings_.push_back({level_of_losses(pools), "capacity_lost", losses});
-  const bool pools_run = std::ranges::any_of(std::views::values(pools), &PoolSums::servers);
   std::size_t robots = 0;
   for (SiteSums& site : sites_) {
     robots += site.fleet->robots;
-    for (Finding& finding : site.findings) {
-      if (finding.cause == "line_cut" && pools_run) {
-        finding.words =
-            "The site's line is cut, or its pools are down or have no key that it takes: it hears "
-            "no shared server, while other sites do.";
-      }
+    for (const Finding& finding : site.findings) {
       if (finding.level == Level::kWell || (finding.cause == "capacity_lost" && !losses.empty())) {
         continue;
       }

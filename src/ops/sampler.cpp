@@ -111,6 +111,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_round_trip_us(view.round_trip / 1us);
     server.set_least_round_trip_us(view.least_round_trip / 1us);
     server.set_loss(static_cast<float>(view.loss));
+    server.set_path_unknown(view.path_unknown);
   }
   for (const auto& [version, slots] : snapshot.view.slots_wanted) {
     Wanted& wanted = *state.add_wanted();
@@ -121,6 +122,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     state.mutable_site()->set_name(site.name);
     state.mutable_site()->set_planned_slots(static_cast<float>(site.planned_slots));
     state.mutable_site()->set_reserved_slots(site.reserved_slots);
+    state.mutable_site()->set_max_slots(site.max_slots);
   }
   for (const auto& [name, address] : snapshot.view.relays) {
     wire::RelayAddress& relay = *state.add_directory();

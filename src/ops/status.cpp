@@ -90,10 +90,10 @@ std::string relays_text(const Json& status) {
 }
 
 std::string models_text(const Json& models) {
-  std::string text = row("Model", {"well", "cold", "slow", "wrong", "unheard", "ms"});
+  std::string text = row("Model", {"well", "cold", "slow", "late", "wrong", "unheard", "ms"});
   for (const Json& model : models) {
-    text += row(model["version"], {model["well"], model["cold"], model["slow"], model["wrong"],
-                                   model["unheard"], model["latency_ms"]});
+    text += row(model["version"], {model["well"], model["cold"], model["slow"], model["late"],
+                                   model["wrong"], model["unheard"], model["latency_ms"]});
     if (model["latency_ms"] > guard::kMaxAcceptWithin / 1ms) {
       text += "  Calls this slow are cancelled, so the model may be slower still.\n";
     }

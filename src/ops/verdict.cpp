@@ -173,8 +173,8 @@ class Judge {
 
   void judge_line() {
     const Line& line = fleet_.line;
-    if (line.state == Line::kCut) {
-      return add(Level::kFault, "line_cut",
+    if (line.state == Line::kSilent) {
+      return add(Level::kFault, "pools_silent",
                  "Every shared server has fallen silent: the site's line is cut, or they are all "
                  "down or have no key that it takes.");
     }
@@ -219,9 +219,10 @@ class Judge {
     const bool any_well = std::ranges::any_of(
         fleet_.servers, [](const ServerState* server) { return health_of(*server) == 0; });
     for (const ServerState* server : fleet_.servers) {
-      const std::size_t health = health_of(*server);
+      const std::size_t health = fleet_.health_of(*server);
       // A server is cold for a moment whenever it starts, or connects to its model again.
-      const bool benched = health == kSlow || health == kWrong || (health == kCold && any_well);
+      const bool benched =
+          health == kSlow || health == kLate || health == kWrong || (health == kCold && any_well);
       if (!benched || server->unwell_ms() >= kBenchedAfterMs)
         by_health[health].push_back(server->name());
     }
@@ -236,21 +237,14 @@ class Judge {
     tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
     tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
          "failing, or answering wrongly");
-    if (!most_robots_lack_air()) {
-      return tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare, "too slow");
-    }
-    tell(kSlow, "calls_late", kBenchedWarningShare, kBenchedFaultShare,
+    const bool may_be_far = std::ranges::any_of(fleet_.servers, [](const ServerState* server) {
+      return health_of(*server) == kSlow && server->path_unknown();
+    });
+    tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare,
+         may_be_far ? "too slow or too far away, and release 0.4.0 does not tell which"
+                    : "too slow");
+    tell(kLate, "calls_late", kBenchedWarningShare, kBenchedFaultShare,
          "missing deadlines, which frames that wait for a full radio may explain");
-  }
-
-  [[nodiscard]] bool most_robots_lack_air() const {
-    std::size_t lacking = 0, wanting = 0;
-    for (const auto& [name, robot] : fleet_.registry.robots()) {
-      if (!wants_to_move(robot.state)) continue;
-      ++wanting;
-      lacking += robot.state.air_lacking() > 0 ? 1 : 0;
-    }
-    return 2 * lacking > wanting;
   }
 
   void judge_relays() {
@@ -351,8 +345,11 @@ class Judge {
     const std::optional<Slowdown>& slowdown = fleet_.slowdown;
     if (!slowdown || !(fleet_.short_pool || std::ranges::any_of(fleet_.troubles, suffers))) return;
     add(Level::kWarning, "model_slowed",
-        "The model has slowed on {} of {}: a call takes {} ms, and took {} ms.", slowdown->servers,
-        counted(fleet_.servers.size(), "server"), slowdown->now_ms, slowdown->best_ms);
+        "The model{} has slowed on {} of {}: a call takes {} ms, and took {} ms.",
+        std::ranges::any_of(fleet_.servers, &ServerState::path_unknown) ? ", or the path to it,"
+                                                                        : "",
+        slowdown->servers, counted(fleet_.servers.size(), "server"), slowdown->now_ms,
+        slowdown->best_ms);
   }
 
   void judge_slots() {
@@ -443,7 +440,7 @@ class Judge {
         which, part_of(robots, fleet_.robots, "robot"),
         100 * (1 - lacking / static_cast<double>(robots)));
     // A cause goes before its effects.
-    const bool swamped = most_robots_lack_air();
+    const bool swamped = fleet_.lacks_air;
     const auto is_effect = [&](const Finding& found) {
       return found.cause == "long_waits" ||
              (swamped && std::ranges::count(kEffectsOfNoAir, found.cause) > 0);

@@ -49,7 +49,7 @@ function showRelays(relays) {
 function showModels(models) {
   const nameOf = (model) => model.version || '(none yet)';
   const bad = (count) => html('span', { class: count > 0 ? 'bad' : 'soft' }, number(count));
-  const healths = ['cold', 'slow', 'wrong', 'unheard'];
+  const healths = ['cold', 'slow', 'late', 'wrong', 'unheard'];
   showTable('models', ['Model', 'well', ...healths, 'ms'], models.map((model) =>
     [nameOf(model), number(model.well), ...healths.map((health) => bad(model[health])),
       number(model.latency_ms)]));

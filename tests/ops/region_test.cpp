@@ -70,6 +70,32 @@ TEST_F(Pooled, ACutLineIsNamedAndIsNoLossToThePool) {
               testing::HasSubstr(R"(site_line{state="cut",site="york"} 1)"));
 }
 
+TEST_F(Pooled, ADeadPoolIsNoCutLine) {
+  first_servers(20, [](ServerState& server) { server.set_silent_ms(4000); });
+  const Json json = region_after([] {});
+  EXPECT_EQ(json["verdict"]["cause"], "pools_silent");
+  for (const Json& site : json["sites"]) EXPECT_EQ(site["line"], "silent");
+}
+
+TEST_F(Pooled, AnotherSitesOtherPoolShowsNoCutLine) {
+  const Json json = region_after([&] {
+    first_servers(20, [](ServerState& server) {
+      server.set_pool("other");
+      server.set_silent_ms(4000);
+    });
+  });
+  EXPECT_EQ(json["sites"][0]["line"], "silent");
+}
+
+TEST_F(Pooled, ASiteWantsNoMoreReplicasThanItMayBorrow) {
+  relay(0).add_wanted()->set_slots(30);
+  relay(0).mutable_site()->set_max_slots(8);
+  EXPECT_EQ(slots_wanted(states_)["v1"].all, 30);
+  EXPECT_EQ(slots_wanted(states_)["v1"].elastic, 8);
+  relay(0).mutable_servers(0)->set_shared(false);
+  EXPECT_EQ(slots_wanted(states_)["v1"].elastic, 30);
+}
+
 TEST_F(Pooled, ASiteIsNotWellOnTheWordOfAnothersRelays) {
   for (RelayState& one : *states_.mutable_relays()) one.mutable_site()->set_name("leeds");
   const Json json = region_after([] {});

@@ -89,6 +89,20 @@ TEST_F(Verdict, ASwampedRadioComesFirstAndItsLateCallsAreNotBlamedOnServers) {
   next();
   next();
   EXPECT_EQ(next_verdict(), "warning radio_full");
+  const Json model = next()["models"][0];
+  EXPECT_EQ(model["slow"], 0);
+  EXPECT_EQ(model["late"], 4);
+}
+
+TEST_F(Verdict, AServerThatDoesNotTellItsPathMayOnlyBeFar) {
+  first_servers(4, [](ServerState& server) {
+    server.set_health(kSlow);
+    server.set_path_unknown(true);
+  });
+  next();
+  next();
+  EXPECT_EQ(next_verdict(), "warning servers_slow");
+  EXPECT_THAT(words_, testing::HasSubstr("too slow or too far away"));
 }
 
 TEST_F(Verdict, ServersThatAreColdForAMomentAreNoFaultWhileOthersServe) {
