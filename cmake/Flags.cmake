@@ -14,6 +14,10 @@ endif()
 # fields to their defaults on purpose. Fused multiply-adds would make a seed's result vary by CPU.
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -ffp-contract=off
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Another release of g++ has warnings of its own, which must not keep anyone from building.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT CMAKE_CXX_COMPILER_VERSION MATCHES "^12\\.")
+  add_compile_options(-Wno-error)
+endif()
 # Position-independent code would otherwise inline no call to a function that a header declares.
 add_compile_options(-fno-semantic-interposition)
 # With a profile, g++ 12's link-time optimiser can take a base class's empty virtual function for the
@@ -23,7 +27,8 @@ if(CMAKE_INTERPROCEDURAL_OPTIMIZATION OR CMAKE_CXX_FLAGS MATCHES "-flto|-fprofil
 endif()
 # Binding every symbol at start-up lets the table of them be read-only.
 add_link_options(-Wl,--as-needed,-z,now)
-if(NOT CMAKE_CROSSCOMPILING)
+# g++ knows mold from release 12 on.
+if(NOT CMAKE_CROSSCOMPILING AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 12)
   add_link_options(-fuse-ld=mold)
 endif()
 # Builds that are only tested compile each folder as one file, so that its headers and templates are

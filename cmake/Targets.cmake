@@ -1,8 +1,19 @@
 # One folder is one target, made from every source file in it.
 
+# leash_part(OPTION FOLDER...) leaves those folders of src out unless the option is on.
+macro(leash_part option)
+  if(NOT ${option})
+    list(APPEND leash_left_out ${ARGN})
+  endif()
+endmacro()
+
 # Adds each folder under `root` that has a CMakeLists.txt.
 function(leash_add_subdirectories root)
   file(GLOB_RECURSE lists CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/${root}/CMakeLists.txt")
+  foreach(folder IN LISTS leash_left_out)
+    file(GLOB_RECURSE left_out "${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt")
+    list(REMOVE_ITEM lists ${left_out})
+  endforeach()
   foreach(list IN LISTS lists)
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory("${folder}")
@@ -28,11 +39,14 @@ function(leash_library name)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   set(generated "${PROJECT_BINARY_DIR}/generated")
   file(MAKE_DIRECTORY "${generated}")
+  if(Protobuf_VERSION VERSION_LESS 3.15)
+    set(protoc_flags --experimental_allow_proto3_optional)
+  endif()
   foreach(proto IN LISTS protos)
     file(RELATIVE_PATH stem "${PROJECT_SOURCE_DIR}/src" "${proto}")
     string(REGEX REPLACE "proto$" "pb" stem "${generated}/${stem}")
     add_custom_command(OUTPUT "${stem}.cc" "${stem}.h" DEPENDS ${protos}
-      COMMAND protobuf::protoc -I "${PROJECT_SOURCE_DIR}/src" --cpp_out "${generated}" "${proto}")
+      COMMAND protobuf::protoc ${protoc_flags} -I "${PROJECT_SOURCE_DIR}/src" --cpp_out "${generated}" "${proto}")
     set_source_files_properties("${stem}.cc" PROPERTIES COMPILE_OPTIONS -w)
     list(APPEND messages "${stem}.cc" "${stem}.h")
   endforeach()

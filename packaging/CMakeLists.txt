@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 add_custom_target(installable)
-add_dependencies(installable leash leash-node leash-robot leash_shared)
+add_dependencies(installable leash_shared)
 set(data "${CMAKE_INSTALL_DATADIR}/leash")
 
 # A node's commented config, its systemd unit, and the user that the unit runs as.
@@ -17,33 +17,40 @@ function(install_node node component)
 endfunction()
 
 function(install_program target program component)
+  add_dependencies(installable ${target})
   install(PROGRAMS "$<TARGET_FILE:${target}>" RENAME ${program} TYPE BIN COMPONENT ${component})
   configure_file(man/${program}.1 ${program}.1 @ONLY)
   install(FILES "${CMAKE_CURRENT_BINARY_DIR}/${program}.1" DESTINATION "${CMAKE_INSTALL_MANDIR}/man1"
           COMPONENT ${component})
 endfunction()
 
-install_program(leash-node leash main)
-install_node(relay main)
-install_node(server main)
-install_node(archive main)
-install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
-install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
-        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE PATTERN leash.py EXCLUDE)
-install(FILES ../src/keeper/leash_keeper.h DESTINATION "${data}/examples/keeper" COMPONENT main)
-install(FILES ../src/python/leash/serving.py RENAME leash.py DESTINATION "${data}/examples"
-        COMPONENT main)
-install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
-install(DIRECTORY ../docs TYPE DOC COMPONENT main)
-install(CODE "set(MANUAL \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")"
-        SCRIPT Manual.cmake COMPONENT main)
+if(LEASH_CLUSTER)
+  install_program(leash-node leash main)
+  install_node(relay main)
+  install_node(server main)
+  install_node(archive main)
+  install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
+  install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
+          USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE PATTERN leash.py EXCLUDE)
+  install(FILES ../src/keeper/leash_keeper.h DESTINATION "${data}/examples/keeper" COMPONENT main)
+  install(FILES ../src/python/leash/serving.py RENAME leash.py DESTINATION "${data}/examples"
+          COMPONENT main)
+  install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
+  install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
+  install(DIRECTORY ../docs TYPE DOC COMPONENT main)
+  install(CODE "set(MANUAL \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")"
+          SCRIPT Manual.cmake COMPONENT main)
+endif()
 
-install_program(leash leash-lab lab)
-install(DIRECTORY ../scenarios DESTINATION "${data}" COMPONENT lab)
+if(LEASH_LAB)
+  install_program(leash leash-lab lab)
+  install(DIRECTORY ../scenarios DESTINATION "${data}" COMPONENT lab)
+endif()
 
 install_program(leash-robot leash-robot robot)
-install_node(robot robot)
+if(LEASH_ROS)
+  install_node(robot robot)
+endif()
 install(FILES socket-buffers.conf RENAME 60-leash-robot.conf DESTINATION lib/sysctl.d
         COMPONENT robot)
 

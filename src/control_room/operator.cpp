@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/quotes.h"
 #include "base/time.h"
 #include "base/try.h"
 #include "control_room/replies.h"
@@ -118,7 +119,7 @@ Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) cons
   wire::Selection& selection = *order.mutable_robots();
   if (robots.site) {
     if (robots.site->empty() || !seeds_.contains(*robots.site)) {
-      return fail("this key is for no site {:?}; its sites are [{}]", *robots.site,
+      return fail("this key is for no site {}; its sites are [{}]", in_quotes(*robots.site),
                   fmt::join(std::views::keys(seeds_), ", "));
     }
     selection.set_site(*robots.site);
@@ -126,7 +127,7 @@ Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) cons
   // With an empty list, the order would be for all.
   if (robots.names && robots.names->empty()) return fail("the list of robots' names is empty");
   if (robots.area && robots.area->empty()) return fail("the area has no corners");
-  if (robots.names) selection.mutable_names()->Add(robots.names->begin(), robots.names->end());
+  if (robots.names) *selection.mutable_names() = {robots.names->begin(), robots.names->end()};
   if (robots.percent) selection.set_hundredths(whole(100 * *robots.percent));
   std::vector<double> at = robots.area.value_or(std::vector<double>());
   if (at.size() == 4) at = {at[0], at[1], at[2], at[1], at[2], at[3], at[0], at[3]};
@@ -183,8 +184,8 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
     }
   }
   if (!served.contains(version) && !manner.force) {
-    return fail("no server has the version {:?}, only [{}]; start one, or add --force", version,
-                fmt::format("{:?}", fmt::join(served, ", ")));
+    return fail("no server has the version {}, only [{}]; start one, or add --force",
+                in_quotes(version), each_in_quotes(served));
   }
   return reply_to_change(call->give(order, manner.wait));
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "config/document.h"
 
@@ -39,7 +40,7 @@ std::string IssuedNames::text() const {
   std::string text =
       "# `leash keys retire` refuses a keyring that lacks one of these.\nnodes = [\n";
   for (const auto& [name, generation] : generations) {
-    text += fmt::format("  {{name = {:?}, generation = {}}},\n", name, generation);
+    text += fmt::format("  {{name = {}, generation = {}}},\n", in_quotes(name), generation);
   }
   return text + "]\n";
 }

@@ -7,6 +7,7 @@
 #include <boost/endian/conversion.hpp>
 #include <set>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "io/replace_file.h"
 #include "keys/keyring_notes.h"
@@ -81,15 +82,16 @@ wire::Site read_site(config::Table table) {
 
 std::string to_toml(const wire::Site& site) {
   const bool capped = site.max_slots < wire::kMostSiteSlots;
-  return fmt::format("name = {:?}, relays = [{:?}], planned_slots = {}, reserved_slots = {}{}",
-                     site.name, fmt::join(site.relays, ", "), site.planned_slots,
+  return fmt::format("name = {}, relays = [{}], planned_slots = {}, reserved_slots = {}{}",
+                     in_quotes(site.name), each_in_quotes(site.relays), site.planned_slots,
                      site.reserved_slots,
                      capped ? fmt::format(", max_slots = {}", site.max_slots) : "");
 }
 
 std::string to_toml(const wire::Identity& identity, std::string_view between) {
-  return fmt::format("name = {1:?}{0}role = {2:?}{0}weight = {3}{0}generation = {4}", between,
-                     identity.name, to_string(identity.role), identity.weight, identity.generation);
+  return fmt::format("name = {1}{0}role = {2}{0}weight = {3}{0}generation = {4}", between,
+                     in_quotes(identity.name), in_quotes(to_string(identity.role)), identity.weight,
+                     identity.generation);
 }
 
 std::string_view to_toml(Sharing sharing) {

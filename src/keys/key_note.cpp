@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "config/document.h"
 #include "keys/keys.h"
@@ -22,7 +23,7 @@ struct TakenKey {
     return document.finish().map([&] { return std::move(noted); });
   }
   [[nodiscard]] std::string text() const {
-    return fmt::format("name = {:?}\ngeneration = {}\n", name, generation);
+    return fmt::format("name = {}\ngeneration = {}\n", in_quotes(name), generation);
   }
   [[nodiscard]] TakenKey raised_to(const TakenKey& given) const {
     return given.generation > generation_of(given.name) ? given : *this;

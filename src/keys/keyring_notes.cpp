@@ -6,6 +6,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "config/document.h"
 
@@ -97,11 +98,10 @@ Result<Trust> Trust::load(const std::filesystem::path& file) {
 std::string Trust::text() const {
   std::string text = "# Leash refuses a keyring that is older than these notes.\nnodes = [\n";
   for (const auto& [name, generation] : revoked) {
-    text += fmt::format("  {{name = {:?}, revoked = {}}},\n", name, generation);
+    text += fmt::format("  {{name = {}, revoked = {}}},\n", in_quotes(name), generation);
   }
-  return text + fmt::format("]\nsecret_ids = [{:?}, \"{} {}\", \"{} {}\"]\n",
-                            fmt::join(known, ", "), kRetiredWord, fmt::join(retired, " "),
-                            kLiveWord, fmt::join(live, " "));
+  return text + fmt::format("]\nsecret_ids = [{}, \"{} {}\", \"{} {}\"]\n", each_in_quotes(known),
+                            kRetiredWord, fmt::join(retired, " "), kLiveWord, fmt::join(live, " "));
 }
 
 Trust Trust::raised_to(const Trust& given) const {

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/quotes.h"
 #include "base/random.h"
 #include "base/try.h"
 #include "guard/limits.h"
@@ -54,8 +55,8 @@ Result<> check_selection(const wire::Selection& robots) {
   for (const std::string& pattern : robots.names()) {
     if (pattern.empty() ||
         !std::ranges::all_of(pattern, [](char c) { return c > ' ' && c <= '~'; })) {
-      return fail("{:?} fits no robot's name, which is ASCII with no spaces",
-                  pattern.substr(0, 200));
+      return fail("{} fits no robot's name, which is ASCII with no spaces",
+                  in_quotes(pattern.substr(0, 200)));
     }
   }
   if (robots.has_hundredths() &&
@@ -82,7 +83,7 @@ Result<wire::OrderId> parse_id(std::string_view text) {
   order.mutable_id()->set_series(series);
   order.mutable_id()->set_number(number);
   if (id_text(order) == text) return order.id();
-  return fail("{:?} is not an order's id, such as 9f04c1d2-7", text.substr(0, 100));
+  return fail("{} is not an order's id, such as 9f04c1d2-7", in_quotes(text.substr(0, 100)));
 }
 
 Result<> check(const wire::Signature& signature) {

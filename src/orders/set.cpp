@@ -7,6 +7,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/quotes.h"
+
 namespace leash::orders {
 namespace {
 
@@ -103,8 +105,8 @@ void Set::withdraw(const Key& key, std::uint64_t serial) {
 Result<Restraint> Set::lift(std::string_view word, std::string_view id) {
   const auto named = std::ranges::find(all_, id, &Restraint::id);
   if (named == all_.end()) {
-    return fail("no restraint has the id {:?}: it has ended, or has been imposed again since",
-                id.substr(0, 100));
+    return fail("no restraint has the id {}: it has ended, or has been imposed again since",
+                in_quotes(id.substr(0, 100)));
   }
   const std::string_view needed = rules_of(named->key.source).named_by;
   if (needed.empty()) return fail("{} ends only when its owner ends it", named->describe());

@@ -1,8 +1,5 @@
 # The Python module, in build/python/leash. It holds the whole library, so that folder can be copied
-# anywhere. An interpreter loads neither another processor's code nor a sanitizer's.
-if(CMAKE_CROSSCOMPILING OR LEASH_SANITIZE)
-  return()
-endif()
+# anywhere.
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter to build the module for")
 find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 REQUIRED)

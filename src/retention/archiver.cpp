@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "log/history.h"
 #include "log/space.h"
@@ -149,8 +150,8 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
   if (!robot_.empty() && !owner.empty() && owner != robot_) {
     return skip(
         segment.name,
-        {fmt::format("it is of the robot {:?}, so move it to that one's folder in the archive",
-                     owner)});
+        {fmt::format("it is of the robot {}, so move it to that one's folder in the archive",
+                     in_quotes(owner))});
   }
   const Result<std::string> sha256 = sha256_of(disk_, segment.name);
   if (!sha256) return skip(segment.name, sha256.error());

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/quotes.h"
 #include "base/random.h"
 #include "base/try.h"
 #include "io/clock.h"
@@ -86,9 +87,9 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
     if (owner == key.claim.identity.name) break;
     if (owner.empty()) continue;
     return fail(
-        "{} holds the log of the robot {:?}, and the key is that of {:?}; move its .leashlog files "
+        "{} holds the log of the robot {}, and the key is that of {}; move its .leashlog files "
         "to the first one's folder in the archive",
-        folder.string(), owner, key.claim.identity.name);
+        folder.string(), in_quotes(owner), in_quotes(key.claim.identity.name));
   }
   return disk;
 }

@@ -139,7 +139,7 @@ void Timesheet::judge(Spent::Use use, double speed) {
 
 void Timesheet::fill(wire::Telemetry& telemetry) const {
   Spent& spent = *telemetry.mutable_spent();
-  spent.mutable_ticks()->Assign(spent_.begin(), spent_.end());
+  *spent.mutable_ticks() = {spent_.begin(), spent_.end()};
   if (gap_ == kLongestGapTicks && outage_ != Spent::DROVE) spent.set_recovers_from(outage_);
   if (owed_ > 0) spent.set_recovers_from(failure_);
   if (!creeping_.on()) return;

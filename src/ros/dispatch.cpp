@@ -11,6 +11,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/quotes.h"
 #include "base/random.h"
 #include "base/try.h"
 #include "wire/network.h"
@@ -49,7 +50,7 @@ Result<Json> parse_object(std::string_view text) {
 Result<> check_keys(const Json& message, std::span<const Key> keys) {
   for (const auto& [name, value] : message.items()) {
     const auto key = std::ranges::find(keys, name, &Key::name);
-    if (key == keys.end()) return fail("{:?} is not one of its keys", name.substr(0, 100));
+    if (key == keys.end()) return fail("{} is not one of its keys", in_quotes(name.substr(0, 100)));
     if (!(value.*key->is_right)()) return fail("{} must be {}", name, key->kind);
   }
   return {};
@@ -189,8 +190,8 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
     robot_.set_task({});
     last_id_.reset();
   }
-  warn_(fmt::format("task {:?} was refused{}: {}", id, replaces ? ", and the robot parks" : "",
-                    obeyed.error().message));
+  warn_(fmt::format("task {} was refused{}: {}", in_quotes(id),
+                    replaces ? ", and the robot parks" : "", obeyed.error().message));
   Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
   if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
   publish(status);
@@ -232,7 +233,7 @@ Result<> Dispatch::create(const std::string& id, const Json& message) {
     // A route that left out a waypoint would lead somewhere else.
     if (message.value("after", "") != last_id_) {
       return fail("after must name the last task that was accepted, {}",
-                  last_id_ ? fmt::format("{:?}", *last_id_) : "and there is none");
+                  last_id_ ? in_quotes(*last_id_) : "and there is none");
     }
     how = &host::DeployedRobot::queue_task;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/quotes.h"
+
 namespace leash::ros {
 
 std::optional<std::string> find_image_fault(std::string_view format, std::string_view bytes) {
@@ -13,23 +15,23 @@ std::optional<std::string> find_image_fault(std::string_view format, std::string
   if (says("compressed bgr")) return std::nullopt;
   if (says("compressed rgb")) {
     return fmt::format(
-        "its format, {:?}, says that red and blue are swapped in the JPEG; compress it as bgr8, or "
+        "its format, {}, says that red and blue are swapped in the JPEG; compress it as bgr8, or "
         "set the format to \"jpeg\" if the colours are right",
-        format.substr(0, 100));
+        in_quotes(format.substr(0, 100)));
   }
   if (says("bayer")) {
     return fmt::format(
-        "its format, {:?}, says that the JPEG holds a raw Bayer mosaic or its grey; debayer it "
+        "its format, {}, says that the JPEG holds a raw Bayer mosaic or its grey; debayer it "
         "first, as image_proc does for image_color",
-        format.substr(0, 100));
+        in_quotes(format.substr(0, 100)));
   }
   // Humble's image_transport takes YUV for one channel of grey.
   const bool yuv = says("yuv") || says("yuyv") || says("uyvy") || format.starts_with("nv");
   if (yuv || (says("compressed mono") && (says("rgb") || says("bgr")))) {
     return fmt::format(
-        "its format, {:?}, says that a colour image was compressed as grey; have the driver "
+        "its format, {}, says that a colour image was compressed as grey; have the driver "
         "publish rgb8, as usb_cam does with pixel_format yuyv2rgb or mjpeg2rgb",
-        format.substr(0, 100));
+        in_quotes(format.substr(0, 100)));
   }
   return std::nullopt;
 }

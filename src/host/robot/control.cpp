@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/quotes.h"
 #include "log/hindrance.h"
 
 namespace leash::host {
@@ -74,8 +75,8 @@ FrameNumber Control::add_frame(Instant captured, std::string_view jpeg,
 
 void Control::add_view(std::string_view camera, Instant captured, std::string_view jpeg) {
   if (camera.empty() || !cameras_.has(camera)) {
-    return warn(fmt::format("dropped an image from {:?}, which is not among the config's `cameras`",
-                            camera));
+    return warn(fmt::format("dropped an image from {}, which is not among the config's `cameras`",
+                            in_quotes(camera)));
   }
   add_image(camera, captured, jpeg, {});
 }

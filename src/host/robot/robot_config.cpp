@@ -7,6 +7,7 @@
 #include <cctype>
 #include <cmath>
 
+#include "base/quotes.h"
 #include "config/limits.h"
 #include "io/net/address.h"
 #include "wire/sessions.h"
@@ -50,7 +51,8 @@ robot::Declared read_declared(config::Table root, const std::vector<std::string>
   std::vector<std::string> rendered = root.texts("rendered_cameras");
   for (const std::string& name : rendered) {
     if (std::ranges::count(cameras, name) == 0) {
-      root.refuse("rendered_cameras", fmt::format("names {:?}, which is not in `cameras`", name));
+      root.refuse("rendered_cameras",
+                  fmt::format("names {}, which is not in `cameras`", in_quotes(name)));
     }
   }
   if (root.choice("camera", pretend, {{"sensor", false}, {"rendered", true}})) {

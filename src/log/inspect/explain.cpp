@@ -1,4 +1,5 @@
 
+#include "base/quotes.h"
 #include "log/inspect/moment.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
@@ -59,9 +60,9 @@ std::string explain_state(const Moment& moment) {
   std::string text;
   if (moment.instruction) {
     const Instruction& order = moment.instruction->instruction();
-    text += line("instruction", order.id() == 0
-                                    ? "none: parked"
-                                    : fmt::format("{:?}{}", order.text(), describe_task(order)));
+    text += line("instruction", order.id() == 0 ? "none: parked"
+                                                : fmt::format("{}{}", in_quotes(order.text()),
+                                                              describe_task(order)));
   }
   if (moment.priority) text += line("priority", describe(*moment.priority, moment.boot));
   if (moment.pin) text += line("pin", describe(*moment.pin, moment.boot));

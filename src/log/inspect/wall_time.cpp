@@ -5,6 +5,8 @@
 #include <ctime>
 #include <regex>
 
+#include "base/quotes.h"
+
 namespace leash::log {
 namespace {
 
@@ -48,8 +50,8 @@ Result<WallTime> parse_time(const std::string& text, WallTime today) {
                                std::regex::icase);
   std::smatch match;
   if (text.size() > 64 || !std::regex_match(text, match, form)) {
-    return fail(R"(cannot read the time {:?}; write 14:03:07 or "2026-03-09 14:03:07.5 +0100")",
-                text.substr(0, 64));
+    return fail(R"(cannot read the time {}; write 14:03:07 or "2026-03-09 14:03:07.5 +0100")",
+                in_quotes(text.substr(0, 64)));
   }
   const auto number = [&](Group group) {
     return match[group].matched ? std::stoi(match[group]) : 0;
@@ -81,12 +83,12 @@ Result<WallTime> parse_time(const std::string& text, WallTime today) {
   const std::optional<WallTime> winter = convert(0);
   const std::optional<WallTime> summer = convert(1);
   if (winter && summer && winter != summer) {
-    return fail(R"(the clocks went back, so {:?} is both "{}" and "{}"; give one of those)", text,
-                local_text(summer), local_text(winter));
+    return fail(R"(the clocks went back, so {} is both "{}" and "{}"; give one of those)",
+                in_quotes(text), local_text(summer), local_text(winter));
   }
   if (winter) return *winter;
   if (summer) return *summer;
-  return fail("there is no such time as {:?}", text);
+  return fail("there is no such time as {}", in_quotes(text));
 }
 
 }  // namespace leash::log

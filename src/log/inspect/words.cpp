@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/quotes.h"
 #include "base/unnamed.h"
 #include "orders/sources.h"
 
@@ -53,7 +54,7 @@ std::string describe_pin(const Pin& pin) {
 std::string describe_end(const End& end) {
   if (end.unfinished() == 0) return "exited cleanly";
   std::string text = fmt::format("exited cleanly, leaving {} unfinished:", end.unfinished());
-  for (const std::string& task : end.tasks()) text += fmt::format(" {:?}", task);
+  for (const std::string& task : end.tasks()) text += fmt::format(" {}", in_quotes(task));
   return text;
 }
 
@@ -92,7 +93,7 @@ std::string describe_hindrance(const Hindrance& hindrance) {
 }  // namespace
 
 std::string printable(std::string_view text) {
-  const std::string quoted = fmt::format("{:?}", text);
+  const std::string quoted = in_quotes(text);
   return quoted.substr(1, quoted.size() - 2);
 }
 
@@ -119,10 +120,11 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.attached().epoch());
     case Record::kInstruction:
       if (record.instruction().id() == 0) return "parked";
-      return fmt::format("instruction {}{}{}: {:?}{}", record.instruction().id(),
+      return fmt::format("instruction {}{}{}: {}{}", record.instruction().id(),
                          record.instruction().chained() > 0 ? ", chained to the last" : "",
                          record.instruction().goal_digest() != 0 ? ", with a goal image" : "",
-                         record.instruction().text(), describe_task(record.instruction()));
+                         in_quotes(record.instruction().text()),
+                         describe_task(record.instruction()));
     case Record::kRefusals:
       return describe_refusals(record.refusals());
     case Record::kAnchor:
@@ -155,12 +157,13 @@ std::string describe(const Record& record, const Boot& boot) {
 }
 
 std::string describe_task(const Instruction& instruction) {
-  return instruction.task().empty() ? "" : fmt::format(", for task {:?}", instruction.task());
+  return instruction.task().empty() ? ""
+                                    : fmt::format(", for task {}", in_quotes(instruction.task()));
 }
 
 std::string describe(const Orders::Order& order) {
-  return fmt::format("{}: {}, by {}: {:?}", printable(order.id()), printable(order.what()),
-                     printable(order.by()), order.why());
+  return fmt::format("{}: {}, by {}: {}", printable(order.id()), printable(order.what()),
+                     printable(order.by()), in_quotes(order.why()));
 }
 
 std::string describe(const NamedValues& values) {

@@ -7,6 +7,7 @@
 #include <sstream>
 #include <utility>
 
+#include "base/quotes.h"
 #include "base/random.h"
 
 namespace leash::ros {
@@ -196,17 +197,17 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   if (!is_new || what.empty()) return Release::kNothing;
   if (bare) {
     return fail(
-        "{:?} came from another computer, so it may be older than what it would lift; send that "
+        "{} came from another computer, so it may be older than what it would lift; send that "
         "restraint's \"release\" from the robot's state",
-        what);
+        in_quotes(what));
   }
   const std::string_view word = what.substr(0, what.find(' '));
   const bool has_id = what.find_first_not_of(" \t\r\n", word.size()) != std::string_view::npos;
   if (has_id && (word == "lift" || (word == "without" && !what.starts_with("without /")))) {
     return lift_named(word, what.substr(word.size()));
   }
-  return fail(R"({:?} is not "stop", "fault", "lift" and an id, or "without" and a stop topic)",
-              what.substr(0, 300));
+  return fail(R"({} is not "stop", "fault", "lift" and an id, or "without" and a stop topic)",
+              in_quotes(what.substr(0, 300)));
 }
 
 // An id that is wrong spares none of the others, since each is lifted on its own merits.
@@ -240,20 +241,21 @@ Result<Rules::Release> Rules::lift_all(const Origin& origin, std::string_view wh
   }
   switch (releases_.on_word(attention_, origin, std::string(what), since)) {
     case Releases::Verdict::kDelayed:
-      return fail("{:?} may have been sent before what it would lift; run the command anew", what);
+      return fail("{} may have been sent before what it would lift; run the command anew",
+                  in_quotes(what));
     case Releases::Verdict::kRepeat:
       return Release::kNothing;
     case Releases::Verdict::kLateRepeat:
       return fail(
-          "its publisher has given {:?} before, and may have been left running; run the command "
+          "its publisher has given {} before, and may have been left running; run the command "
           "anew, or have that publisher send an empty message first",
-          what);
+          in_quotes(what));
     case Releases::Verdict::kTooSoon:
       if (what == "stop" && ids.empty()) break;
       return fail(
-          "{:?} came within {} s of a start or a pause, and may have been left running; run the "
+          "{} came within {} s of a start or a pause, and may have been left running; run the "
           "command anew",
-          what, Attention::kCatchUp / 1s);
+          in_quotes(what), Attention::kCatchUp / 1s);
     case Releases::Verdict::kObey:
       break;
   }

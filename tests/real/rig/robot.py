@@ -1,6 +1,8 @@
 """The test's handle on a robot_program.py."""
 import csv
 import json
+import os
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +11,7 @@ from .basics import need, now, wait_for
 
 HERE = Path(__file__).resolve().parent
 FRAME = HERE / "frame.jpg"
+PYTHON = shlex.split(os.environ.get("ROBOT_PYTHON", "")) or [sys.executable]
 
 
 class Robot:
@@ -23,7 +26,7 @@ class Robot:
     def start(self, task="go", setup="", prefix=()):
         """Starts a boot. Events go on in the same list."""
         self.process = self.site.spawn(
-            self.name, *prefix, sys.executable, "-B", HERE / "robot_program.py", self.name,
+            self.name, *prefix, *PYTHON, "-B", HERE / "robot_program.py", self.name,
             self.number, task, setup, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def do(self, code):
