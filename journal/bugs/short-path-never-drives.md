@@ -1,15 +1,17 @@
 # With a 350 ms model, a waypoint path of 15 cm never drives
 
+Area: models. Status: fixed.
+
 **Found by** a model testing waypoints.
 
 **How it showed.** The path leads 15 cm ahead in 0.3 s, and stays there. The robot drove 0 m in 10 s.
 
 **Cause.** A plan's steps count from its frame's capture, so the moving ones have passed when it arrives.
 
-**Fix.** None: it is open, and safe. Nothing was built. Stretching such a path would drive a robot at a time when its
-model said to stand, and take one that was already moving up to 15 cm past the spot. The relay cannot tell the two
-apart, since it does not know what the robot drove meanwhile. A model can spread a short path over a second.
+**Fix.** The relay slows such a path. Doing that always would take a robot that was already moving up to 15 cm past the spot, and we had
+thought that the relay could not tell the two apart. It can: each heartbeat and frame says how far the robot has advanced. So the path
+is slowed to the robot's own mean speed since the request, to last a second at most. With no two reports 100 ms apart, it is left alone.
 
-**Test.** `tests/known-bugs/models/short-path-never-drives.py` shows it.
+**Test.** `Translate.APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt`, and `tests/real/models/test_fit.py`.
 
-**Cost.** None.
+**Cost.** None in metres: the fake model gives velocities. A robot that speeds up after its last report goes a little further than was reckoned.

@@ -14,6 +14,7 @@
 #include "models/tensor.h"
 #include "models/url.h"
 #include "wire/messages.pb.h"
+#include "wire/network.h"
 
 namespace leash::models {
 
@@ -89,6 +90,7 @@ struct Output {
   Duration step = 100ms;
   float linear_scale = 1;
   float angular_scale = 1;
+  float tolerance = wire::kUsualTolerance;
   std::string done;                // Empty: "done", if the reply has such a number.
   std::vector<std::string> named;  // Other single numbers for the robot's software.
 };

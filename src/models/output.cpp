@@ -82,6 +82,7 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   output.set_step_us(static_cast<std::uint32_t>(wanted.step.count()));
   output.set_linear_scale(wanted.linear_scale);
   output.set_angular_scale(wanted.angular_scale);
+  if (wanted.tolerance != wire::kUsualTolerance) output.set_tolerance(wanted.tolerance);
   output.mutable_values()->Add(values->begin(), values->end());
   *output.mutable_version() = *version;
   const auto add = [&](const std::string& name, const std::string& source) {

@@ -201,6 +201,8 @@ Output read_output(config::Table table) {
   output.step = table.duration("step_ms", output.step, {20, 2000});
   output.linear_scale = static_cast<float>(table.number("linear_scale", 1, {1e-6, 1e6}));
   output.angular_scale = static_cast<float>(table.number("angular_scale", 1, kScales));
+  output.tolerance =
+      static_cast<float>(table.number("tolerance", output.tolerance, {0, wire::kMaxTolerance}));
   if (output.kind == wire::ModelOutput::WAYPOINTS && output.angular_scale != 1) {
     table.refuse("angular_scale",
                  "delete it, since waypoints have no turn rate; y must point left");

@@ -23,6 +23,7 @@ enum class Event : std::uint8_t {
   kAnswerInvalid,
   kAnswerStale,
   kAnswerRescued,
+  kPlanSlowed,
   kPlanSent,
 };
 
@@ -40,7 +41,7 @@ class Counts {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"malformed", "attachments", "alarms", "frames_received", "frames_refused", "frames_shed",
        "requests", "probes", "cancels", "answers_missing", "answers_invalid", "answers_stale",
-       "answers_rescued", "plans_sent"});
+       "answers_rescued", "plans_slowed", "plans_sent"});
   static_assert(kNames.size() == static_cast<std::size_t>(Event::kPlanSent) + 1);
 
   std::array<std::uint64_t, kNames.size()> counts_{};

@@ -20,6 +20,9 @@ inline constexpr std::size_t kMaxInstructionBytes = 4096;
 inline constexpr std::size_t kMaxStateValues = 256;
 inline constexpr std::size_t kMaxMessageBytes = kMaxImageBytes + 8 * 1024;
 inline constexpr int kMaxNamedValues = 16;
+// The share by which a model's plan may be over a robot's limits, and be slowed to fit them.
+inline constexpr float kUsualTolerance = 0.25;
+inline constexpr float kMaxTolerance = 10;
 // Names of nodes, addresses and model versions.
 inline constexpr std::size_t kMaxNameBytes = 128;
 

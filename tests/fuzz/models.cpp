@@ -25,6 +25,7 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
   profile.set_max_speed_um_s(1'000'000);
   profile.set_max_turn_rate_urad_s(1'500'000);
   profile.set_expire_after_us(1'500'000);
+  profile.set_start_margin_us(14'000);
   const models::Reply reply{.outputs = outputs, .names_request = true};
   const Unnamed all{Unnamed::kVersion | Unnamed::kLoad};
   for (const auto kind : {wire::ModelOutput::VELOCITIES, wire::ModelOutput::WAYPOINTS}) {
@@ -36,7 +37,7 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
                          .output = {.columns = {{0, 1}}, .named = {"n"}}},
                         reply, 2, 3);
     wire::Plan plan;
-    if (!output || !relay::translate(*output, profile, plan)) continue;
+    if (!output || !relay::translate(*output, profile, plan, {0.4, 0})) continue;
     for (const std::int32_t speed : plan.linear_um_s()) assert(std::abs(speed) <= 1'000'000);
     for (const std::int32_t rate : plan.angular_urad_s()) assert(std::abs(rate) <= 1'500'000);
   }

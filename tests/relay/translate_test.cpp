@@ -5,7 +5,6 @@
 
 #include <initializer_list>
 #include <limits>
-#include <optional>
 
 #include "rig/test_server.h"
 
@@ -22,12 +21,29 @@ ModelOutput output_of(ModelOutput::Kind kind, std::initializer_list<float> value
   return output;
 }
 
-std::optional<wire::Plan> translated(const ModelOutput& output) {
+wire::Profile usual_robot() {
   wire::Profile robot;
+  robot.set_expire_after_us(500'000);
+  robot.set_start_margin_us(14'000);
   robot.set_max_speed_um_s(1'000'000);
   robot.set_max_turn_rate_urad_s(1'500'000);
+  return robot;
+}
+
+Result<wire::Plan> translated(const ModelOutput& output, const wire::Profile& robot = usual_robot(),
+                              Onset onset = {}) {
   wire::Plan plan;
-  return translate(output, robot, plan) ? std::optional(plan) : std::nullopt;
+  plan.set_slowed(7);  // A relay uses one message for all its plans.
+  return translate(output, robot, plan, onset).map([&] { return plan; });
+}
+
+double metres_from(double age_s, const wire::Plan& plan) {
+  const double step_s = plan.step_us() / 1e6;
+  double metres = 0;
+  for (int i = 0; i < plan.linear_um_s_size(); ++i) {
+    metres += plan.linear_um_s(i) / 1e6 * std::clamp((i + 1) * step_s - age_s, 0.0, step_s);
+  }
+  return metres;
 }
 
 TEST(Translate, ScalesVelocitiesToTheRobotsUnits) {
@@ -100,10 +116,89 @@ TEST(Translate, RefusesAMalformedOutput) {
   EXPECT_FALSE(translated(output));
 }
 
-TEST(Translate, RefusesWhatIsOutsideTheEnvelopeAndClampsNothing) {
-  EXPECT_FALSE(translated(output_of(ModelOutput::VELOCITIES, {1, 0, 1.001F, 0})));
-  EXPECT_FALSE(translated(output_of(ModelOutput::VELOCITIES, {0, -1.501F})));
-  EXPECT_FALSE(translated(output_of(ModelOutput::WAYPOINTS, {0.101F, 0})));
+TEST(Translate, SlowsAPlanThatIsALittleTooFastAlongItsPathAndSaysSo) {
+  const wire::Plan plan =
+      translated(output_of(ModelOutput::VELOCITIES, {0.5F, 1, -1.25F, 0.5F, 0, -1.75F})).value();
+  EXPECT_EQ(plan.slowed(), 1.25);
+  EXPECT_EQ(plan.step_us(), 125'000);
+  EXPECT_THAT(plan.linear_um_s(), ElementsAre(400'000, -1'000'000, 0));
+  EXPECT_THAT(plan.angular_urad_s(), ElementsAre(800'000, 400'000, -1'400'000));
+  EXPECT_EQ(translated(output_of(ModelOutput::VELOCITIES, {0, 1.875F}))->slowed(), 1.25);
+  EXPECT_EQ(translated(output_of(ModelOutput::VELOCITIES, {1.000001F, 1.5F}))->slowed(), 0);
+
+  const wire::Plan path =
+      translated(output_of(ModelOutput::WAYPOINTS, {0.125F, 0, 0.25F, 0, 0.3F, 0, 0.4F, 0}))
+          .value();
+  EXPECT_EQ(path.slowed(), 1.25);
+  EXPECT_NEAR(metres_from(0, path), 0.4, 1e-5);
+}
+
+TEST(Translate, RefusesWhatIsBeyondTheToleranceAndNamesTheStep) {
+  const auto complaint = [](const ModelOutput& output) {
+    return translated(output).error().message;
+  };
+  EXPECT_EQ(complaint(output_of(ModelOutput::VELOCITIES, {1, 0, 1.251F, 0})),
+            "step 1 has 1.251 m/s, and max_speed is 1; model.output.tolerance allows 1.25");
+  EXPECT_EQ(
+      complaint(output_of(ModelOutput::VELOCITIES, {0, -1.876F})),
+      "step 0 has -1.876 rad/s, and max_turn_rate is 1.5; model.output.tolerance allows 1.875");
+  EXPECT_FALSE(translated(output_of(ModelOutput::WAYPOINTS, {0, 0.126F})));
+}
+
+TEST(Translate, WithNoToleranceOrForARobotThatCouldNotLogItNothingIsSlowed) {
+  wire::Profile old = usual_robot();
+  old.clear_start_margin_us();
+  for (ModelOutput output : {output_of(ModelOutput::VELOCITIES, {1, 0, 1.001F, 0}),
+                             output_of(ModelOutput::VELOCITIES, {0, -1.501F}),
+                             output_of(ModelOutput::WAYPOINTS, {0.101F, 0})}) {
+    EXPECT_TRUE(translated(output));
+    EXPECT_FALSE(translated(output, old));
+    for (const float none : {0.0F, -1.0F, NAN}) {
+      output.set_tolerance(none);
+      EXPECT_FALSE(translated(output));
+    }
+  }
+}
+
+TEST(Translate, AStepThatNoLeaseReachesCostsNothingUnlessItIsNonsense) {
+  wire::Profile robot = usual_robot();
+  robot.set_expire_after_us(100'000);
+  ModelOutput output = output_of(ModelOutput::VELOCITIES, {1, 0, 2, 1});
+  const wire::Plan plan = translated(output, robot).value();
+  EXPECT_EQ(plan.slowed(), 0);
+  EXPECT_THAT(plan.linear_um_s(), ElementsAre(1'000'000, 1'000'000));
+  EXPECT_THAT(plan.angular_urad_s(), ElementsAre(0, 500'000));
+  for (const float nonsense : {3.0F, NAN}) {
+    EXPECT_FALSE(translated(output_of(ModelOutput::VELOCITIES, {1, 0, nonsense, 0}), robot));
+  }
+  robot.set_expire_after_us(100'001);
+  EXPECT_FALSE(translated(output, robot));
+}
+
+TEST(Translate, ASteeredBaseIsNotAskedToTurnOnTheSpot) {
+  wire::Profile robot = usual_robot();
+  robot.set_min_radius_um(800'000);
+  const wire::Plan round =
+      translated(output_of(ModelOutput::WAYPOINTS, {-0.04F, -0.03F}), robot).value();
+  EXPECT_THAT(round.linear_um_s(), ElementsAre(500'000));
+  EXPECT_THAT(round.angular_urad_s(), ElementsAre(-625'000));
+  EXPECT_TRUE(translated(output_of(ModelOutput::VELOCITIES, {0.8F, 1.05F, 0.001F, 0.02F}), robot));
+  EXPECT_EQ(translated(output_of(ModelOutput::VELOCITIES, {1, 0, 0.1F, 1}), robot).error().message,
+            "step 1 turns on a radius of 0.1 m, and min_turn_radius_m is 0.8");
+}
+
+TEST(Translate, APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt) {
+  constexpr double kAgeS = 0.375;
+  ModelOutput output = output_of(ModelOutput::WAYPOINTS, {0.05F, 0, 0.1F, 0});
+  for (int i = 0; i < 18; ++i) output.MergeFrom(output_of(ModelOutput::WAYPOINTS, {0.15F, 0}));
+  const auto drives_m = [&](double robot_m_s) {
+    return metres_from(kAgeS, translated(output, usual_robot(), {kAgeS, robot_m_s}).value());
+  };
+  EXPECT_GT(drives_m(0), 0.07);
+  // A path's last 2 cm mean "stay".
+  EXPECT_NEAR(drives_m(0.2), 0.15 - 0.2 * kAgeS - 0.01, 0.01);
+  EXPECT_EQ(drives_m(0.5), 0);
+  EXPECT_EQ(drives_m(INFINITY), 0);
 }
 
 }  // namespace

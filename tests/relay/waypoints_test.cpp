@@ -136,7 +136,8 @@ class Rover {
     robot.set_max_speed_um_s(limits_.linear.max_per_s);
     robot.set_max_turn_rate_urad_s(limits_.angular.max_per_s);
     wire::Plan steps;
-    drive_.plans += translate(output, robot, steps, to_seconds(loop_.model + kTickPeriod)) ? 1 : 0;
+    drive_.plans +=
+        translate(output, robot, steps, {to_seconds(loop_.model + kTickPeriod)}) ? 1 : 0;
     return steps;
   }
 
@@ -224,7 +225,7 @@ TEST(Waypoints, AGentleStartIsNotTakenForAWait) {
       const double aside = noise(random);
       path.emplace_back(kAccel * i * i / 200 + noise(random), aside);
     }
-    const std::vector<Steering> steps = pursue(path, 0.1, 20, 0.1, 1.5, 0.12);
+    const std::vector<Steering> steps = pursue(path, 0.1, 20, 0.1, {1.5}, 0.12);
     mean_m_s += (steps[2].linear_m_s + steps[3].linear_m_s + steps[4].linear_m_s) / 3 / kPlans;
   }
   EXPECT_GT(mean_m_s, 0.9 * kAccel * 0.35);

@@ -208,8 +208,12 @@ std::string describe_model(const Schedule& schedule) {
   } else if (schedule.has_model_excused()) {
     how += "; its reply named its request and version";
   }
-  return fmt::format("{} ({}) on {}", printable(schedule.model_version()), how,
-                     printable(schedule.server()));
+  const std::string slowed =
+      schedule.slowed() > 0
+          ? fmt::format(", slowed by the relay to {:.5g}% of its pace", 100 / schedule.slowed())
+          : "";
+  return fmt::format("{} ({}) on {}{}", printable(schedule.model_version()), how,
+                     printable(schedule.server()), slowed);
 }
 
 Duration frame_age(const Schedule& schedule, Tick tick, const Boot& boot) {

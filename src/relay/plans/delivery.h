@@ -8,6 +8,7 @@
 
 #include "relay/counts.h"
 #include "relay/plans/judge.h"
+#include "relay/plans/translate.h"
 #include "relay/robots/fleet.h"
 #include "relay/servers/pool.h"
 
@@ -40,8 +41,8 @@ class Delivery {
  private:
   void count(Instant now, const ServerLink& server, const Job& job, Outcome outcome);
   Outcomes& outcomes_of(const std::string& version);
-  bool write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer,
-                  double age_s);
+  Result<> write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer,
+                      Onset onset);
   void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);
   void deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy);
 

@@ -3,96 +3,102 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <limits>
 #include <vector>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "guard/limits.h"
-#include "relay/plans/waypoints.h"
+#include "relay/plans/fit.h"
 #include "wire/network.h"
 
 namespace leash::relay {
 namespace {
 
-// A model that asks for exactly the limit lands this close to it, in single precision.
-constexpr double kRounding = 1e-5;
 // Waypoints that lie further apart in time are steered to in several steps.
 constexpr Duration kLongestSteer = 100ms;
+constexpr Duration kLongestStep = 60s;
 
-using Speeds = google::protobuf::RepeatedField<std::int32_t>;
-
-bool add_speed(double per_s, std::uint32_t limit, Speeds& speeds) {
-  const double max = std::min<double>(limit, std::numeric_limits<std::int32_t>::max());
-  const double micro = per_s * 1e6;
-  if (!(std::abs(micro) <= max * (1 + kRounding))) return false;
-  speeds.Add(static_cast<std::int32_t>(std::lround(std::clamp(micro, -max, max))));
-  return true;
+// Gives a step's length in a plan that is so many times slower, and notes that in the plan.
+Duration slow_down(Duration step, double times, wire::Plan& plan) {
+  const auto slowed = std::chrono::ceil<Duration>(step * times);
+  plan.set_slowed(slowed > step ? static_cast<float>(1.0 * slowed / step) : 0);
+  return slowed;
 }
 
-bool add_step(double v, double w, const wire::Profile& robot, wire::Plan& plan) {
-  return add_speed(v, robot.max_speed_um_s(), *plan.mutable_linear_um_s()) &&
-         add_speed(w, robot.max_turn_rate_urad_s(), *plan.mutable_angular_urad_s());
-}
-
-bool from_velocities(const wire::ModelOutput& output, const wire::Profile& robot,
-                     wire::Plan& plan) {
-  for (int i = 0; i < output.values_size(); i += 2) {
-    const double v = double{output.values(i)} * output.linear_scale();
-    const double w = double{output.values(i + 1)} * output.angular_scale();
-    if (!add_step(v, w, robot, plan)) return false;
+void write_steps(std::span<const Steering> steps, Duration each, const Fit& fit, wire::Plan& plan) {
+  plan.set_step_us(static_cast<std::uint32_t>(each.count()));
+  plan.clear_linear_um_s();
+  plan.clear_angular_urad_s();
+  for (const Steering step : steps) {
+    const Velocity velocity = fit.within_limits(step);
+    plan.add_linear_um_s(velocity.linear_um_s);
+    plan.add_angular_urad_s(velocity.angular_urad_s);
   }
-  return true;
+}
+
+Result<> from_velocities(const wire::ModelOutput& output, const Fit& fit, wire::Plan& plan) {
+  std::vector<Steering> steps(output.values_size() / 2);
+  for (int i = 0; i < std::ssize(steps); ++i) {
+    steps[i] = {double{output.values(2 * i)} * output.linear_scale(),
+                double{output.values(2 * i + 1)} * output.angular_scale()};
+  }
+  const Duration given(output.step_us());
+  const Duration each = slow_down(given, TRY(fit.slowing(steps, given)), plan);
+  const double pace = 1.0 * given / each;
+  for (Steering& step : steps) step = {step.linear_m_s * pace, step.angular_rad_s * pace};
+  write_steps(steps, each, fit, plan);
+  return {};
 }
 
 // Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
-bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
-                    double age_s) {
-  const Duration apart(output.step_us());
-  const double max_leg_m = robot.max_speed_um_s() / 1e6 * to_seconds(apart) * (1 + kRounding);
+Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::Plan& plan,
+                        Onset onset) {
+  const Duration given(output.step_us());
   std::vector<Place> waypoints;
+  std::vector<Steering> legs;
   Place last;
   for (int i = 0; i < output.values_size(); i += 2) {
     const Place next =
         Place(output.values(i), output.values(i + 1)) * double{output.linear_scale()};
-    if (!(std::abs(next - last) <= max_leg_m)) return false;
+    legs.push_back({.linear_m_s = std::abs(next - last) / to_seconds(given)});
     last = waypoints.emplace_back(next);
   }
+  double times = TRY(fit.slowing(legs, given));
+  if (fit.may_slow()) {
+    times = std::max(times, spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s));
+  }
+  const Duration apart = slow_down(given, times, plan);
   const Duration step = std::min(apart, kLongestSteer);
   const auto steps =
       std::min<std::int64_t>(std::ssize(waypoints) * apart / step, guard::kMaxPlanSteps);
-  plan.set_step_us(static_cast<std::uint32_t>(step.count()));
-  return std::ranges::all_of(
-      pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
-             robot.max_turn_rate_urad_s() / 1e6, age_s),
-      [&](Steering next) { return add_step(next.linear_m_s, next.angular_rad_s, robot, plan); });
+  write_steps(pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
+                     fit.turning(), onset.age_s),
+              step, fit, plan);
+  return {};
 }
 
 }  // namespace
 
-bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
-               double age_s) {
+Result<> translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
+                   Onset onset) {
   const int steps = output.values_size() / 2;
-  if (steps == 0 || steps > guard::kMaxPlanSteps || output.values_size() % 2 != 0) return false;
-  if (output.step_us() == 0) return false;
+  if (steps == 0 || steps > guard::kMaxPlanSteps) {
+    return fail("they have {} steps, and must have 1 to {}", steps, guard::kMaxPlanSteps);
+  }
   const auto is_small = [](const wire::NamedValue& value) {
     return value.name().size() <= wire::kMaxNameBytes;
   };
-  if (output.named_size() > wire::kMaxNamedValues ||
+  const Duration step(output.step_us());
+  if (output.values_size() % 2 != 0 || step == 0s || step > kLongestStep ||
+      !wire::ModelOutput::Kind_IsValid(output.kind()) ||
+      output.named_size() > wire::kMaxNamedValues ||
       !std::ranges::all_of(output.named(), is_small)) {
-    return false;
+    return fail("they are malformed");
   }
   *plan.mutable_named() = output.named();
-  plan.set_step_us(output.step_us());
-  plan.clear_linear_um_s();
-  plan.clear_angular_urad_s();
-  switch (output.kind()) {
-    case wire::ModelOutput::VELOCITIES:
-      return from_velocities(output, robot, plan);
-    case wire::ModelOutput::WAYPOINTS:
-      return from_waypoints(output, robot, plan, age_s);
-    default:
-      return false;
-  }
+  const Fit fit(output, robot);
+  return output.kind() == wire::ModelOutput::VELOCITIES ? from_velocities(output, fit, plan)
+                                                        : from_waypoints(output, fit, plan, onset);
 }
 
 }  // namespace leash::relay

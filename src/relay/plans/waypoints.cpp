@@ -22,6 +22,7 @@ constexpr double kLeastAimM = 0.1;
 constexpr double kNoiseInRoughness = 4;
 // Sooner than this, a wait cannot be told from a gentle start.
 constexpr double kShortestWaitS = 0.5;
+constexpr double kSpreadOverS = 1;
 
 // How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
 double roughness_m(std::span<const Place> waypoints) {
@@ -47,7 +48,7 @@ Place place_at(std::span<const Place> waypoints, double legs) {
 
 // Pure pursuit, by a robot that is played forward from the capture.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, double max_turn_rad_s, double age_s) {
+                             double step_s, Turning turning, double age_s) {
   const auto at = [&](double time_s) { return place_at(waypoints, time_s / apart_s); };
   const double end_s = apart_s * static_cast<double>(waypoints.size());
   // Near its end, too little of a path is left to go by. There it stays if it has also slowed.
@@ -81,15 +82,28 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     const double side =
         std::sin(std::clamp(std::arg(aim), -std::numbers::pi / 2, std::numbers::pi / 2));
     const double reach_m = std::max({std::abs(aim), std::abs(pace) * kAheadS, kLeastAimM});
-    const double v = std::max(pace.real(), 0.0);
-    const double w =
-        std::clamp(2 * std::abs(pace) * side / reach_m, -max_turn_rad_s, max_turn_rad_s);
+    // A steered base has to drive round, at the path's pace.
+    const bool steered = turning.min_radius_m > 0;
+    const double v = steered ? std::abs(pace) : std::max(pace.real(), 0.0);
+    const double most_rad_s =
+        steered ? std::min(turning.max_rad_s, v / turning.min_radius_m) : turning.max_rad_s;
+    const double w = std::clamp(2 * std::abs(pace) * side / reach_m, -most_rad_s, most_rad_s);
     const double turn = w * std::clamp(time_s + step_s - passed_s, 0.0, step_s);
     robot += std::polar(v * step_s, heading + turn / 2);
     heading += turn;
     plan[i] = {v, w};
   }
   return plan;
+}
+
+double spread(std::span<const Place> waypoints, double apart_s, double age_s, double robot_m_s) {
+  const Place end = waypoints.back();
+  std::size_t legs = waypoints.size();
+  while (legs > 1 && std::abs(waypoints[legs - 2] - end) < kStillM / 2) --legs;
+  const double rests_s = apart_s * static_cast<double>(legs);
+  if (legs == waypoints.size() || std::abs(end) < kStillM || rests_s > age_s + kSettleS) return 1;
+  // By then the robot would be at its end, at its own pace.
+  return std::max(1.0, std::min(kSpreadOverS, std::abs(end) / robot_m_s) / rests_s);
 }
 
 }  // namespace leash::relay

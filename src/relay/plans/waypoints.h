@@ -15,10 +15,20 @@ struct Steering {
   double angular_rad_s = 0;
 };
 
+struct Turning {
+  double max_rad_s = 0;
+  double min_radius_m = 0;  // Zero: the base can turn on the spot.
+};
+
 // The robot is meant to be at `waypoints[i]` after (i + 1) * `apart_s`. Gives `steps` velocities,
 // each for `step_s`. None is backward, or faster than the path at that time. Those before `age_s`
 // will not drive.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, double max_turn_rad_s, double age_s);
+                             double step_s, Turning turning, double age_s);
+
+// A path that has come to rest by `age_s` would move nothing. Gives how many times slower it must
+// be to take a robot that is behind it to its end, or else 1. The robot has gone at `robot_m_s`
+// since the capture, and is never sent further than is left of the path.
+double spread(std::span<const Place> waypoints, double apart_s, double age_s, double robot_m_s);
 
 }  // namespace leash::relay

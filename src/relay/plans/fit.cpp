@@ -1,0 +1,78 @@
+#include "relay/plans/fit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+#include "base/time.h"
+#include "guard/limits.h"
+#include "wire/network.h"
+
+namespace leash::relay {
+namespace {
+
+// A model that asks for exactly the limit lands this close to it, in single precision.
+constexpr double kRounding = 1e-5;
+constexpr double kBrokenTimes = 2;
+
+double limit_of(std::uint32_t micro) { return std::clamp<double>(micro, 1, INT32_MAX) / 1e6; }
+
+double tolerance_of(const wire::ModelOutput& output) {
+  if (!output.has_tolerance()) return wire::kUsualTolerance;
+  return output.tolerance() > 0 ? std::min(output.tolerance(), wire::kMaxTolerance) : 0;
+}
+
+}  // namespace
+
+Fit::Fit(const wire::ModelOutput& output, const wire::Profile& robot)
+    : max_m_s_(limit_of(robot.max_speed_um_s())),
+      turning_{limit_of(robot.max_turn_rate_urad_s()), robot.min_radius_um() / 1e6},
+      lease_(robot.expire_after_us() > 0 ? Duration(robot.expire_after_us())
+                                         : guard::kMaxExpireAfter),
+      // A robot of 0.4.0 states no margin. It would log a slowed plan as the model's own.
+      may_slow_(robot.has_start_margin_us()),
+      tolerance_(may_slow_ ? tolerance_of(output) : 0) {}
+
+Result<double> Fit::slowing(std::span<const Steering> steps, Duration each) const {
+  double times = 1;
+  for (std::size_t nth = 0; nth < steps.size(); ++nth) {
+    const auto [v, w] = steps[nth];
+    if (!std::isfinite(v) || !std::isfinite(w)) return fail("step {} holds NaN or infinity", nth);
+    const double over = times_the_limit(steps[nth]);
+    const bool reached = static_cast<double>(nth) * to_seconds(each) * times < to_seconds(lease_);
+    // A step that never drives matters only if it shows that the whole answer is nonsense.
+    const double most = (1 + tolerance_) * (reached ? 1 : kBrokenTimes);
+    if (over > most * (1 + kRounding)) return too_fast(nth, steps[nth], most);
+    if (!reached) continue;
+    if (over > 1 + kRounding) times = std::max(times, over);
+    const double radius_m = turning_.min_radius_m;
+    if ((std::abs(w) - (tolerance_ + kRounding) * turning_.max_rad_s) * radius_m > std::abs(v)) {
+      return fail("step {} turns on a radius of {:.3g} m, and min_turn_radius_m is {:g}", nth,
+                  std::abs(v / w), radius_m);
+    }
+  }
+  return times;
+}
+
+Velocity Fit::within_limits(Steering step) const {
+  const double micro = 1e6 / std::max(1.0, times_the_limit(step));
+  return {static_cast<std::int32_t>(std::lround(step.linear_m_s * micro)),
+          static_cast<std::int32_t>(std::lround(step.angular_rad_s * micro))};
+}
+
+double Fit::times_the_limit(Steering step) const {
+  return std::max(std::abs(step.linear_m_s) / max_m_s_,
+                  std::abs(step.angular_rad_s) / turning_.max_rad_s);
+}
+
+tl::unexpected<Error> Fit::too_fast(std::size_t nth, Steering step, double most) const {
+  const bool linear = std::abs(step.linear_m_s) > most * max_m_s_;
+  const double limit = linear ? max_m_s_ : turning_.max_rad_s;
+  return fail("step {} has {:.4g} {}, and {} is {:g}; {}", nth,
+              linear ? step.linear_m_s : step.angular_rad_s, linear ? "m/s" : "rad/s",
+              linear ? "max_speed" : "max_turn_rate", limit,
+              may_slow_ ? fmt::format("model.output.tolerance allows {:.4g}", most * limit)
+                        : "upgrade the robot to have such plans slowed");
+}
+
+}  // namespace leash::relay

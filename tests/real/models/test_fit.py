@@ -1,0 +1,73 @@
+"""Plans that do not fit a robot as they come."""
+import re
+import time
+
+import numpy as np
+
+from rig import SMALL, Kserve, metrics, now, slow, steady, wait_for
+
+
+def cruises(robot, speed):
+    """The commands at that speed, once there are fifty."""
+    def at_speed():
+        return [tick for tick in robot.ticks() if abs(tick[1] - speed) < 1e-4]
+    assert wait_for(lambda: len(at_speed()) > 50, 30), robot.said()
+    return at_speed()
+
+
+def test_one_unclipped_model_drives_robots_with_different_limits_on_its_own_curve(site):
+    site.server(Kserve(slow(0.05, steady(1.04, 0.26))).url, slots=4)
+    for robot, limit in [(site.robot(), 1.0), (site.robot(limits="max_speed = 0.92"), 0.92)]:
+        assert abs(np.median([w / v for _, v, w, *_ in cruises(robot, limit)]) - 0.25) < 1e-4
+        assert max(tick[1] for tick in robot.ticks()) <= limit
+        robot.exit()
+        plans = [line for line in site.leash("log", "show", robot.log).stdout.splitlines()
+                 if "is ready for" in line]
+        paces = [float(re.search(r"slowed by the relay to ([\d.]+)%", line)[1]) for line in plans]
+        assert paces and np.allclose(paces, 100 * limit / 1.04, atol=0.01)
+    assert any(count > 0 for name, count in metrics(site.addresses[0]).items()
+               if "plans_slowed" in name)
+
+
+def test_status_names_the_step_that_is_beyond_the_tolerance_until_that_is_raised(site):
+    plan = steady(0.5)
+    plan[3, 0] = 1
+    model = Kserve(slow(0.05, plan))
+    site.server(model.url, slots=2)
+    slower = site.robot(limits="max_speed = 0.5")
+    site.robot().drives()
+    assert wait_for(lambda: "step 3 has 1 m/s, and max_speed is 0.5" in site.status().stdout, 30)
+    assert slower.metres() == 0
+    site.server(model.url, SMALL + "output.tolerance = 1", slots=2)
+    site.servers[0].terminate()
+    slower.drives()
+
+
+def test_steps_that_no_lease_can_reach_do_not_cost_the_plan(site):
+    random = np.random.default_rng(1)
+
+    def chunk():
+        plan = steady(0.95, steps=50)
+        plan[:, 0] += random.normal(0, 0.03, 50)
+        plan[:20, 0] = np.minimum(plan[:20, 0], 1)
+        return plan
+
+    site.server(Kserve(slow(0.15, chunk)).url, slots=4)
+    robot = site.robot().drives(1)
+    start = now()
+    assert wait_for(lambda: robot.metres(start) > 0.75 * 25, 25)
+
+
+def test_a_path_that_is_over_before_its_answer_arrives_leads_to_its_end(site):
+    def policy(inputs):
+        time.sleep(0.35)
+        left = max(0, 0.15 - inputs["observation/state"][0])
+        return {"actions": [[min(0.05 * step, left), 0] for step in range(1, 21)]}
+
+    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n')
+    robot = site.robot()
+    assert wait_for(lambda: robot.metres() > 0.03, 10)
+    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=6)
+    assert wait_for(lambda: robot.metres() > 0.125, 25)
+    time.sleep(2)
+    assert robot.metres() < 0.18
