@@ -22,6 +22,7 @@ struct BaseContract {
   Duration lag = 0ms;
 
   [[nodiscard]] constexpr bool only_times_out() const { return kind == Kind::kTimeout; }
+  [[nodiscard]] constexpr bool reads_stamps() const { return kind == Kind::kStamped; }
   [[nodiscard]] constexpr bool is_keeper() const { return kind == Kind::kKeeper; }
 
   // The latest that it begins to brake, after a command that had reached it by `arrived`.

@@ -120,6 +120,10 @@ void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
   const int quarters = quarters_to_leave_out(lease, now);
   Command next = lease.command(tick_, last_.velocity, full_brake(lease, quarters));
   next.valid_until = valid_until(lease.running(), next.source, quarters);
+  // A stamp carries no `accept_by`, so its one deadline must keep a plan from starting too late.
+  if (report.started && limits_.base.reads_stamps()) {
+    next.valid_until = std::min(next.valid_until, lease.running().captured + limits_.accept_within);
+  }
   next.accept_by = accept_by(lease, next, report, quarters);
   report.step = step_ = time_between(limits_, last_.velocity, next.velocity);
   report.shortened = quarters > 0 && next.source == Source::kBrake;

@@ -67,7 +67,7 @@ void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint
 void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   const guard::Limits& limits = pilot_.settings().limits;
   profile.set_accept_within_us(wire::to_wire(limits.accept_within));
-  profile.set_start_margin_us(wire::to_wire(guard::kSpareTime));
+  profile.set_start_margin_us(wire::to_wire(guard::start_margin(limits)));
   profile.set_blends(guard::blends(limits));
   profile.set_expire_after_us(wire::to_wire(guard::lease_length(limits)));
   profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));

@@ -34,6 +34,16 @@ TEST(StampedBase, ALeaseEndsEarlierByTheLagAndLeavesTimeForTheNextCommand) {
   EXPECT_EQ(shorter.blend, kTickPeriod - 1us);
 }
 
+TEST(StampedBase, ALongerLeaseStartsInTimeForItsFirstCommandToBeRead) {
+  const auto margin = [](Duration expiry, Duration lag) {
+    return start_margin(with_stamped_deadlines({.expire_after = expiry}, lag));
+  };
+  EXPECT_EQ(margin(510ms, 10ms), 14ms);
+  EXPECT_EQ(margin(510ms + 1us, 10ms), 34ms);
+  EXPECT_EQ(margin(800ms, 20ms), 40ms);
+  EXPECT_EQ(start_margin({.expire_after = 800ms}), 14ms);
+}
+
 TEST(StampedBase, AJoinAllowsForAWholeLagOfBraking) {
   const Limits limits = with_stamped_deadlines({}, 10ms);
   const auto lapse = [&](Duration left) {
@@ -224,6 +234,26 @@ TEST_F(StampedGap, RestAfterARenewalIsAwaitedForTheLagToo) {
   const Instant rests = kGrid.start_of(12) + 10ms + time_to_stop(limits_, kTop);
   EXPECT_TRUE(Guard(guard_).tick(rests - 1us, {.base_at_rest = true}).awaits_rest);
   EXPECT_FALSE(guard_.tick(rests, {.base_at_rest = true}).awaits_rest);
+}
+
+struct LongStampedGap : Gap {
+  LongStampedGap() : Gap(with_stamped_deadlines({.expire_after = 800ms}, 10ms)) {}
+};
+
+TEST_F(LongStampedGap, TheBaseCanTakeNoFirstCommandPastTheAgeLimit) {
+  const Instant too_old = kGrid.start_of(10) + 34ms;
+  give(2, 10, too_old);
+  const Command first = tick();
+  EXPECT_EQ(first.frame, FrameNumber{2});
+  EXPECT_EQ(first.valid_until, too_old);
+  const Command second = tick({}, 1ms);
+  EXPECT_EQ(second.source, Source::kPlan);
+  EXPECT_EQ(second.valid_until, kGrid.start_of(11) + kCommandLife);
+}
+
+TEST_F(LongGap, AFirstCommandThatCarriesBothDeadlinesLastsAsLongAsAny) {
+  give(2, 10, kGrid.start_of(11));
+  EXPECT_EQ(tick().valid_until, kGrid.start_of(10) + kCommandLife);
 }
 
 }  // namespace

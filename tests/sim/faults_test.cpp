@@ -213,6 +213,18 @@ TEST(Sim, AFaultIsRecordedUnderItsPlaceInTheFile) {
   EXPECT_EQ(faults.back().index, 1);
 }
 
+TEST(Sim, AFrozenWriteStartsNoOldPlanOnABaseThatReadsStamps) {
+  const Simulated run(R"(
+    duration_s = 20
+    limits = {expire_after_ms = 1500, base_timeout_ms = 50}
+    robots = [{count = 30, base = 'stamped', frame_kb = 4}]
+    servers = [{count = 100, median_ms = 450, sigma = 0.05}]
+    faults = [{kind = 'pause', target = 'pickers', at_step = 'sending', hold_ms = 28, at_s = 1}]
+  )");
+  EXPECT_GE(run.records().hosts().at(0).faults.size(), 100);
+  EXPECT_GT(run.fresh_share_in(20), 0);
+}
+
 class Ambushed : public testing::TestWithParam<std::tuple<const char*, std::string_view>> {};
 
 TEST_P(Ambushed, NoPromiseBreaks) {

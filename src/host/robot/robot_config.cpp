@@ -78,7 +78,7 @@ robot::Pin read_pin(config::Table root) {
 }
 
 std::string describe_base(const guard::BaseContract& base) {
-  if (base.kind == guard::BaseContract::Kind::kStamped) {
+  if (base.reads_stamps()) {
     return fmt::format("reads deadlines from stamps, and acts within {} ms", base.lag / 1ms);
   }
   if (base.timeout == 0ms) return "obeys deadlines";
