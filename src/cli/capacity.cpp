@@ -13,6 +13,7 @@ struct Flags {
   std::filesystem::path scenario;
   capacity::LatencyFile latencies;
   std::vector<std::string> curve;
+  std::vector<std::string> round_trips;
   capacity::Question question;
   std::filesystem::path save;
   bool json = false;
@@ -27,6 +28,7 @@ Result<capacity::Question> read_question(const Flags& flags) {
   }
   question.fleet =
       TRY(flags.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(flags.scenario));
+  question.round_trips_ms = TRY(capacity::parse_round_trips(flags.round_trips));
   capacity::Batching& batching = question.batching;
   if (!flags.latencies.path.empty()) {
     auto measured = TRY(capacity::read_latencies(flags.latencies));
@@ -105,6 +107,11 @@ void add_capacity(CLI::App& app) {
                   "Every robot's kind of base, in place of the scenario's")
       ->check(CLI::IsMember(
           std::vector<std::string>(lab::BaseSpec::kNames.begin(), lab::BaseSpec::kNames.end())));
+  command
+      .add_option("--round-trip", flags->round_trips,
+                  "Milliseconds from relays to servers and back, like 30, or zone=10,cloud=30")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_option("--save", flags->save,
                      "A folder for a scenario of each pool, to check by leash run");
   command.add_flag("--json", flags->json, "Print JSON");

@@ -7,10 +7,12 @@
 #include <boost/asio/thread_pool.hpp>
 #include <cmath>
 #include <future>
+#include <regex>
 #include <set>
 
 #include "base/time.h"
 #include "base/try.h"
+#include "config/suggest.h"
 #include "lab/audit/audit.h"
 #include "lab/capacity/latencies.h"
 #include "lab/capacity/sizing.h"
@@ -36,8 +38,12 @@ bool is_steady(const lab::Scenario& fleet) {
   const auto changes = [](const lab::ServerGroup& group) {
     return group.flaws.reload_at > 0s || group.flaws.failing_from > 0s || group.flaws.compile > 0s;
   };
-  return fleet.timeline.empty() && std::ranges::none_of(fleet.servers, changes) &&
-         fleet.ambushes.empty() && std::ranges::none_of(fleet.robots, dwells) &&
+  const auto is_a_distance = [&](const lab::FaultEvent& event) {
+    return event.at == 0s && fleet.faults[event.fault].kind == lab::FaultKind::kLink;
+  };
+  return std::ranges::all_of(fleet.timeline, is_a_distance) &&
+         std::ranges::none_of(fleet.servers, changes) && fleet.ambushes.empty() &&
+         std::ranges::none_of(fleet.robots, dwells) &&
          std::ranges::none_of(fleet.nodes, starts_late);
 }
 
@@ -164,6 +170,28 @@ std::set<Duration> own_expiries(const lab::Scenario& fleet) {
   return expiries;
 }
 
+// Names each group that has a round trip.
+Result<RoundTrips> by_group(const RoundTrips& given, const lab::Scenario& fleet) {
+  if (!fleet.places.empty()) {
+    return fail(
+        "the scenario's [[paths]] give its distances; change those, and leave out --round-trip");
+  }
+  RoundTrips all;
+  std::vector<std::string_view> names;
+  for (const lab::ServerGroup& group : fleet.servers) {
+    if (group.nodes.size() == 0) continue;
+    names.push_back(group.name);
+    const auto own = given.find(given.contains(group.name) ? group.name : "");
+    if (own != given.end()) all[group.name] = own->second;
+  }
+  for (const auto& [name, ms] : given) {
+    if (name.empty() || all.contains(name)) continue;
+    return fail("--round-trip: no servers are named \"{}\"; {}", name,
+                config::suggest(name, names));
+  }
+  return all;
+}
+
 std::vector<std::string> remarks_on(const Answer& answer) {
   const Question& question = answer.question;
   std::vector<std::string> remarks = question.remarks;
@@ -206,6 +234,22 @@ std::vector<std::string> remarks_on(const Answer& answer) {
 
 }  // namespace
 
+Result<RoundTrips> parse_round_trips(const std::vector<std::string>& items) {
+  static const std::regex kItem(R"( *(([^= ]+) *=)? *(\d{1,4}(\.\d*)?) *(ms)? *)");
+  RoundTrips round_trips;
+  for (const std::string& item : items) {
+    std::smatch parts;
+    if (item.size() > 200 || !std::regex_match(item, parts, kItem)) {
+      return fail(
+          "--round-trip: \"{:.40}\" is not from 0 to 9999 ms; write 30, or zone=10,cloud=30", item);
+    }
+    if (!round_trips.emplace(parts[2], std::stod(parts[3])).second) {
+      return fail("--round-trip: \"{}\" is for servers that already have one; keep one", item);
+    }
+  }
+  return round_trips;
+}
+
 std::int64_t cell_count(const lab::Scenario& fleet) {
   std::int64_t cells = 0;
   for (const lab::Radio& radio : fleet.radios) cells += radio.cells;
@@ -238,6 +282,10 @@ Result<Answer> answer(Question question, int jobs) {
     const Result<lab::Scenario> fleet = with_base(question.fleet, question.base);
     if (!fleet) return fail("with --base {}: {}", question.base, fleet.error().message);
     question.fleet = *fleet;
+  }
+  if (RoundTrips& round_trips = question.round_trips_ms; !round_trips.empty()) {
+    round_trips = TRY(by_group(round_trips, question.fleet));
+    question.fleet = TRY(with_round_trips(question.fleet, round_trips));
   }
   question.fleet = TRY(with_batching(question.fleet, question.batching));
   if (!question.latencies_ms.empty()) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,11 @@
 
 namespace leash::capacity {
 
+// From the relays, by server group. An empty name stands for every group that is not named.
+using RoundTrips = std::map<std::string, double>;
+// Each is like "30" or "cloud=30".
+Result<RoundTrips> parse_round_trips(const std::vector<std::string>& items);
+
 struct Question {
   lab::Scenario fleet;
   std::vector<double> latencies_ms;  // Sorted. If there are any, they replace every server's own.
@@ -22,6 +28,7 @@ struct Question {
   Batching batching;
   std::vector<std::string> remarks;  // On how its input was read.
   std::string base;                  // If not empty, it replaces every robot's own.
+  RoundTrips round_trips_ms;
 };
 
 struct AtExpiry {

@@ -155,6 +155,22 @@ Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kin
   return read_back(root);
 }
 
+Result<lab::Scenario> with_round_trips(const lab::Scenario& fleet,
+                                       const std::map<std::string, double>& ms) {
+  toml::table root = toml::parse(fleet.text);
+  toml::array faults;
+  for (const auto& [group, round_trip] : ms) {
+    faults.push_back(toml::table{
+        {"at_s", 0}, {"kind", "link"}, {"target", group}, {"delay_ms", round_trip / 2}});
+  }
+  // Of two faults of one link, the later in the list holds.
+  if (root.contains("faults")) {
+    for (toml::table* fault : tables_in(root, "faults")) faults.push_back(*fault);
+  }
+  root.insert_or_assign("faults", std::move(faults));
+  return read_back(root);
+}
+
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms) {
   toml::table root = toml::parse(fleet.text);
   for (toml::table* group : tables_in(root, "servers")) {

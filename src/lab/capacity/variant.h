@@ -2,6 +2,7 @@
 // other.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "lab/capacity/latencies.h"
@@ -49,6 +50,10 @@ Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& 
 
 // Every robot has that kind of base. One that needs a timeout keeps the scenario's, or gets 50 ms.
 Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kind);
+
+// Those groups of servers are so far from every relay, by a `link` fault that never ends.
+Result<lab::Scenario> with_round_trips(const lab::Scenario& fleet,
+                                       const std::map<std::string, double>& ms);
 
 // Every server draws from these in place of its own.
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms);

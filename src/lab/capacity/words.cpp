@@ -77,11 +77,14 @@ Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
 }  // namespace
 
 std::string to_text(const Answer& answer) {
-  const auto& [fleet, latencies, pools, wanted, batching, on_input, base] = answer.question;
+  const auto& [fleet, latencies, pools, wanted, batching, on_input, base, round_trips] =
+      answer.question;
   std::string text =
       fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
                   fleet.robot_count());
   text += fmt::format("Bases: {}.\n", fmt::join(bases_in(fleet), ", "));
+  for (const auto& [group, ms] : round_trips)
+    text += fmt::format("The round trip from the relays to {} is {:g} ms.\n", group, ms);
   if (!latencies.empty()) {
     text += fmt::format(
         "Measured latencies: {}. Half are within {:g} ms, and 99% within {:g} ms.\n",
@@ -140,6 +143,7 @@ std::string to_json(const Answer& answer) {
                   {"duration_s", to_seconds(fleet.duration)},
                   {"measured_latencies", question.latencies_ms.size()},
                   {"curve_ms", question.batching.curve_ms},
+                  {"round_trips_ms", question.round_trips_ms},
                   {"wanted_fresh_share", question.fresh_share},
                   {"expiries", expiries},
                   {"remarks", answer.remarks},

@@ -118,6 +118,23 @@ TEST_F(Capacity, CountsTheLeaseThatEachKindOfBaseTakes) {
   EXPECT_GT(metres(stamped), 1.2 * metres(timeout));
 }
 
+TEST_F(Capacity, FarServersDriveLessFar) {
+  const std::string fleet = file("fleet.toml", R"(
+    warmup_s = 5
+    duration_s = 10
+    robots.count = 10
+    servers = [{name = "zone", count = 1, median_ms = 150}, {name = "cloud", count = 1, median_ms = 150}])");
+  const auto metres = [](const json& got) -> double {
+    return got["expiries"][0]["pools"][0]["metres"];
+  };
+  const json mixed = answer(fleet + " --round-trip 160,zone=2");
+  EXPECT_EQ(mixed["round_trips_ms"], (json{{"cloud", 160}, {"zone", 2}}));
+  const double far = metres(answer(fleet + " --round-trip 160ms"));
+  EXPECT_GT(far, 1);
+  EXPECT_GT(metres(mixed), 1.15 * far);
+  EXPECT_GT(metres(answer(fleet)), 1.15 * metres(mixed));
+}
+
 TEST_F(Capacity, SaysWhenNoPoolIsEnough) {
   const std::string small = "duration_s = 20\nrobots.count = 4\nservers.count = 2\n";
   const std::string arguments =
@@ -135,6 +152,9 @@ TEST_F(Capacity, RefusesBadInputInWords) {
   for (const auto& [arguments, words] : std::vector<std::pair<std::string, std::string>>{
            {"--fresh-share 95", "write 0.95 for 95%"},
            {"--fresh-share nan", "from 0.01 to 1"},
+           {"--round-trip far", "write 30, or zone=10"},
+           {"--round-trip 10,30", "keep one"},
+           {"--round-trip pol=30", "no servers are named"},
            {"--curve 72,77", "write 1=72,2=77"},
            {"--curve 1=72,100=900", "from 1 to 64 frames"},
            {"--curve 1=72,4=92 --batch 8", "the curve ends at 4 frames"},
