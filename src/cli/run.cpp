@@ -99,6 +99,10 @@ void add_run(CLI::App& app) {
       ->required();
   command.add_option("--listen", flags->listen, kListenHelp);
   command.add_option("--disks", flags->options.disks, "Keep the robots' logs here during the run");
+  command
+      .add_option("--lone-robots", flags->options.lone_robots,
+                  "Give only so many robots a process each, and let the rest share a few")
+      ->check(CLI::Range(0, 1'000'000));
 
   lab::MachineShare& share = flags->options.share;
   CLI::Option_group& several = *command.add_option_group("On several machines");

@@ -10,6 +10,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
+#include <optional>
 
 namespace leash::io {
 
@@ -17,7 +18,8 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 struct Loop::State {
-  explicit State(Instant now) : measured_from(now) {}
+  State(Instant now, Loop* host)
+      : context(host != nullptr ? host->context() : own.emplace(1)), measured_from(now) {}
 
   void await_signal(asio::signal_set& set, std::function<void()> handler) {
     set.async_wait([this, &set, handler = std::move(handler)](error_code error, int) {
@@ -27,14 +29,16 @@ struct Loop::State {
     });
   }
 
-  asio::io_context context{1};
+  std::optional<asio::io_context> own;
+  asio::io_context& context;
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::list<asio::signal_set> signals;
   Instant measured_from;
   Duration busy{};
 };
 
-Loop::Loop(const Clock& clock) : clock_(clock), state_(std::make_unique<State>(clock.now())) {}
+Loop::Loop(const Clock& clock, Loop* host)
+    : clock_(clock), state_(std::make_unique<State>(clock.now(), host)) {}
 Loop::~Loop() = default;
 
 void Loop::run() {

@@ -16,7 +16,8 @@ namespace leash::io {
 // that calls run(), or to the owner while run() is not running.
 class Loop {
  public:
-  explicit Loop(const Clock& clock = system_clock());
+  // With a `host`, which must outlive it, it is that loop on another clock.
+  explicit Loop(const Clock& clock = system_clock(), Loop* host = nullptr);
   ~Loop();
 
   // Runs callbacks until stop(), even one that came first. It may then be called again.

@@ -14,6 +14,7 @@
 #include "lab/audit/run.h"
 #include "lab/records/folder.h"
 #include "lab/run/child.h"
+#include "lab/run/crowd.h"
 
 namespace leash::lab {
 namespace {
@@ -62,6 +63,19 @@ TEST(Run, TellsOfANodeThatCrashes) {
   ASSERT_EQ(outcome.crashes.size(), 1);
   EXPECT_TRUE(outcome.crashes[0].starts_with("pool:1 exited with status 1")) << outcome.crashes[0];
   EXPECT_EQ(or_throw(report::conclude({dir.path()})).crashes.size(), 1);
+}
+
+TEST(Run, RobotsShareAProcessUnlessAFaultNeedsTheirOwn) {
+  const log::rig::ScratchFolder dir;
+  const Scenario scenario = small_fleet(fault("kill", "pickers:1") + fault("cut", "pickers:3"));
+  const std::vector<NodeIndex> robots{0, 1, 2, 3};
+  EXPECT_EQ(form_crowds(scenario, robots, 1), (std::vector<Crowd>{{2, 3}}));
+  EXPECT_EQ(form_crowds(scenario, robots, 0), (std::vector<Crowd>{{0, 2, 3}}));
+  or_throw(run_scenario(scenario, {.dir = dir.path(), .lone_robots = 0}));
+  const audit::Report report = or_throw(report::conclude({dir.path()}));
+  expect_kept_and_driving_at_end(report);
+  EXPECT_GT(report.metres, 6) << "which is all that the lone robot could drive";
+  EXPECT_EQ(report.costs.at("robots").nodes, 4);
 }
 
 // Runs the program, and kills one of its nodes from outside the scenario.

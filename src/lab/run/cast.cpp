@@ -5,6 +5,7 @@
 
 #include "base/try.h"
 #include "host/relay/relay_host.h"
+#include "host/robot/robot_host.h"
 #include "host/server/server_host.h"
 #include "io/disk/posix_disk.h"
 #include "lab/run/rig.h"
@@ -69,7 +70,7 @@ Result<> run_robot_over(Station& station, wire::Network& network,
       robot_options(station.scenario, station.node, station.first_relays());
   host::RobotHost robot(station.loop, network, *disk, rig, options, station.warner());
   drive(robot);
-  rig.attach(robot);
+  rig.attach(*robot.control(), [&] { robot.control(); });
   station.run([&] { robot.control()->shut_down(); });
   return {};
 }

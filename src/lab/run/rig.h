@@ -4,9 +4,10 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <functional>
 
+#include "host/robot/control.h"
 #include "host/robot/doorbell.h"
-#include "host/robot/robot_host.h"
 #include "lab/run/station.h"
 #include "lab/world/camera.h"
 #include "lab/world/dispatch.h"
@@ -14,7 +15,7 @@
 
 namespace leash::lab {
 
-// Make it before the RobotHost, whose base it is.
+// Make it before the robot's host, whose base it is.
 class Rig final : public host::MotorBase, private KeeperDriver::Wire {
  public:
   explicit Rig(Station& station)
@@ -32,10 +33,12 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
     keeper_.emplace(station.scenario, station.node, station.clock, wire, station.seed);
   }
 
-  // Starts the camera and the instructions. Call it before the loop runs.
-  void attach(host::RobotHost& robot) {
-    robot_ = &robot;
-    boot_ = robot.boot();
+  // Starts the camera and the instructions. Call it before the loop runs. `reschedule` does what
+  // the robot's host must after a call of its Control.
+  void attach(host::Control& control, std::function<void()> reschedule) {
+    control_ = &control;
+    reschedule_ = std::move(reschedule);
+    boot_ = control.boot();
     tell_trip();
     camera_timer_.set(skew_.read(next_capture_));
   }
@@ -72,14 +75,15 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
   void tell_trip() {
     const Body body = bay_.sense(station_.site.clock.now());
     const std::uint32_t told = told_trip_.exchange(body.trip());
-    if (told != body.trip()) dispatch(*robot_->control(), group_, told, body);
+    if (told != body.trip()) dispatch(*control_, group_, told, body);
+    reschedule_();
   }
 
   void on_camera_timer() {
     const Duration now = station_.site.clock.now();
-    heed_orders(*robot_->control(), station_.scenario, station_.node, told_trip_, now);
+    heed_orders(*control_, station_.scenario, station_.node, told_trip_, now);
     const NodeState& state = station_.site.state(station_.node);
-    Joined{station_.node, state.cell, state.mbit_s}.tell(station_.scenario, *robot_->control());
+    Joined{station_.node, state.cell, state.mbit_s}.tell(station_.scenario, *control_);
     if (next_capture_ <= now) {
       // The past cannot be sensed, so a robot that was frozen at the capture loses that frame.
       if (now - next_capture_ <= kTickPeriod) {
@@ -88,20 +92,22 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
       next_capture_ = shutter_.next_capture(now);
     }
     while (!developing_.empty() && developing_.front().at + group_.camera_delay <= now) {
-      show(*robot_->control(), group_, skew_, picture_, developing_.front(),
+      show(*control_, group_, skew_, picture_, developing_.front(),
            [&](const records::Frame& frame) { bay_.frames.add(frame); });
       developing_.pop_front();
     }
     const Duration next_ready =
         developing_.empty() ? next_capture_ : developing_.front().at + group_.camera_delay;
     camera_timer_.set(skew_.read(std::min(next_capture_, next_ready)));
+    reschedule_();
   }
 
   Station& station_;
   Bay& bay_;
   const SkewedClock skew_;
   const RobotGroup& group_;
-  host::RobotHost* robot_ = nullptr;
+  host::Control* control_ = nullptr;
+  std::function<void()> reschedule_;
   BootId boot_{};
   std::optional<Instant> left_at_;
   std::optional<Body> seen_;  // By the tick thread.

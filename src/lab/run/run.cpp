@@ -11,6 +11,7 @@
 #include "base/try.h"
 #include "keys/key_files.h"
 #include "lab/records/folder.h"
+#include "lab/run/crowd.h"
 #include "lab/run/machines.h"
 #include "lab/run/processors.h"
 
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr double kMostRobotsPerProcessor = 75;
+constexpr double kSavedBySharing = 0.5;  // Of what a robot costs, with its part of the other nodes.
 constexpr std::size_t kNodesOfACarrier = 200;
 
 // The steps before and after a run. Those that can find bad input touch no earlier run's folder.
@@ -27,6 +29,7 @@ class RunSetup {
  public:
   RunSetup(const Scenario& scenario, const RunOptions& options)
       : share_(options.share),
+        lone_robots_(options.lone_robots),
         scenario_(scenario),
         site_{scenario_, options.dir, options.disks.empty() ? options.dir : options.disks} {}
 
@@ -34,6 +37,7 @@ class RunSetup {
 
   Result<> set_up() {
     TRY(share_.machines.empty() ? take_all_nodes() : take_share());
+    site_.crowds = form_crowds(scenario_, site_.robots(), lone_robots_);
     TRY(check_size());
     TRY(lock(site_.dir));
     if (std::error_code missing; !fs::equivalent(site_.disks, site_.dir, missing))
@@ -88,13 +92,20 @@ class RunSetup {
   [[nodiscard]] Result<> check_size() const {
     const double processors = usable_processors();
     const double most = std::max(1000.0, 200 * processors);
-    if (static_cast<double>(site_.nodes.size()) > most) {
+    std::size_t sharing = 0;
+    for (const Crowd& crowd : site_.crowds) sharing += crowd.size();
+    const double saved = kSavedBySharing * static_cast<double>(sharing);
+    if (static_cast<double>(site_.nodes.size()) - saved > most) {
       return fail(
           "{} nodes are too many for this machine, which starts at most {:.0f}: use `leash sim`, "
-          "or spread them with --machines",
+          "lower --lone-robots, or spread them with --machines",
           site_.nodes.size(), most);
     }
-    if (static_cast<double>(site_.robots().size()) > kMostRobotsPerProcessor * processors) {
+    if (sharing > 0) {
+      fmt::print(stderr, "{} of {} robots share processes, and their disks are simulated.\n",
+                 sharing, site_.robots().size());
+    }
+    if (static_cast<double>(site_.robots().size()) - saved > kMostRobotsPerProcessor * processors) {
       fmt::print(stderr,
                  "{} robots will overload {:g} processors, and barely drive. `leash sim` has no "
                  "such limit.\n",
@@ -190,6 +201,7 @@ class RunSetup {
   }
 
   const MachineShare& share_;
+  std::size_t lone_robots_;
   Scenario scenario_;  // A copy, whose faults are aimed in the shared memory.
   Site site_;
   std::vector<io::Descriptor> locks_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -27,6 +28,7 @@ struct RunOptions {
   std::filesystem::path disks;  // If given, the robots' logs are here until the run ends.
   MachineShare share;
   Cast cast;
+  std::size_t lone_robots = SIZE_MAX;  // Of this machine. The others share processes.
 };
 
 struct RunOutcome {

@@ -57,6 +57,9 @@ struct Checkpoint {
   Recent<Saved, 2> saved;
 };
 
+// Robots that share a process, in order.
+using Crowd = std::vector<NodeIndex>;
+
 struct Site {
   // Points into `memory`, of memory_bytes(). Unless it `has_run`, it is filled first.
   void lay_out(char* memory, bool has_run);
@@ -80,6 +83,7 @@ struct Site {
   std::filesystem::path dir;
   std::filesystem::path disks;   // Holds the robots' logs as `dir` would.
   std::vector<NodeIndex> nodes;  // Those on this machine, in order.
+  std::vector<Crowd> crowds;
   io::Keyring keyring;
   std::vector<io::Address> relay_addresses;  // Of every relay of the scenario, in order.
   std::vector<io::Address> machines;         // Each one's own port. Empty if there is only this.

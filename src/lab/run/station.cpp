@@ -9,13 +9,13 @@
 
 namespace leash::lab {
 
-Station::Station(const Site& on, NodeIndex index, int udp)
+Station::Station(const Site& on, NodeIndex index, int udp, io::Loop* shared)
     : site(on),
       scenario(on.scenario),
       node(index),
       seed(scenario.nodes[node].seed + site.state(node).lives),
       clock(scenario, node, site.clock),
-      loop(clock),
+      loop(clock, shared),
       socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses, site.carriers,
              stable_hash("links", seed), site.state(node).traffic) {
   site.state(node).port = socket.local_address().port;

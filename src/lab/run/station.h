@@ -16,8 +16,8 @@ namespace leash::lab {
 void run_until_stopped(io::Loop& loop, std::function<void()> finish);
 
 struct Station {
-  // Takes over `udp`, a bound descriptor.
-  Station(const Site& site, NodeIndex node, int udp);
+  // Takes over `udp`, a bound descriptor. Nodes that share a process give its loop.
+  Station(const Site& site, NodeIndex node, int udp, io::Loop* shared = nullptr);
 
   [[nodiscard]] const std::string& name() const { return scenario.nodes[node].name; }
   // For a robot or a server.

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "base/try.h"
+#include "lab/run/crowd.h"
 
 namespace leash::lab {
 
@@ -62,6 +63,17 @@ Result<> Supervisor::follow_scenario(Duration time) {
   return {};
 }
 
+const Crowd* Supervisor::crowd_of(NodeIndex node) const {
+  const auto found = std::ranges::find_if(
+      site_.crowds, [&](const Crowd& crowd) { return std::ranges::binary_search(crowd, node); });
+  return found == site_.crowds.end() ? nullptr : &*found;
+}
+
+Crowd Supervisor::nodes_with(NodeIndex node) const {
+  const Crowd* crowd = crowd_of(node);
+  return crowd != nullptr ? *crowd : Crowd{node};
+}
+
 Result<> Supervisor::make(const FaultEvent& event) {
   const Fault& fault = scenario_.faults[event.fault];
   if (fault.steering && event.made) {
@@ -107,6 +119,7 @@ Result<> Supervisor::strike(NodeIndex node, FaultKind kind) {
 }
 
 Result<> Supervisor::settle(NodeIndex node) {
+  if (nodes_with(node).front() != node) return {};
   Process& process = processes_[node];
   if (!process.child && !process.crashed && should_be_up(scenario_, node, checkpoint_.followed)) {
     TRY(start(node));
@@ -129,14 +142,20 @@ Result<> Supervisor::start(NodeIndex node) {
   const bool relay = about.role == wire::Role::kRelay;
   const Cast::NodeMain& main =
       relay ? cast_.relay : (about.role == wire::Role::kRobot ? cast_.robot : cast_.server);
-  NodeState& state = site_.state(node);
-  state.unsynced.forget();
-  ++state.lives;
   checkpoint_.last_alive = site_.clock.now();
-  records_.write(records::Life{checkpoint_.last_alive, about.name, Event::kStarted});
-  state.up = true;
-  const std::string title = fmt::format("leash-{}", io::to_string(about.role));
+  for (const NodeIndex each : nodes_with(node)) {
+    NodeState& state = site_.state(each);
+    state.unsynced.forget();
+    ++state.lives;
+    records_.write(
+        records::Life{checkpoint_.last_alive, scenario_.nodes[each].name, Event::kStarted});
+    state.up = true;
+  }
+  const Crowd* crowd = crowd_of(node);
+  const std::string title =
+      fmt::format("leash-{}", crowd != nullptr ? "crowd" : io::to_string(about.role));
   const auto live = [&]() -> Result<> {
+    if (crowd != nullptr) return run_crowd(site_, *crowd);
     Station station(site_, node, TRY(site_.socket_for(node)));
     return main(station);
   };
@@ -182,16 +201,20 @@ Event Supervisor::judge(NodeIndex node, const ExitStatus& ending) {
 }
 
 void Supervisor::note_end(NodeIndex node, Event event, const ExitStatus& ending) {
-  const std::string& name = scenario_.nodes[node].name;
   processes_[node].child.reset();
-  NodeState& state = site_.state(node);
-  const Traffic traffic = std::exchange(state.traffic, {});
   const Duration at = processes_[node].killed_at.value_or(site_.clock.now());
-  records_.write(records::Life{at, name, event});
-  state.up = false;
-  state.steered = 0;
-  records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
-                                traffic.received_bytes, traffic.frame_bytes});
+  const Crowd nodes = nodes_with(node);
+  for (const NodeIndex each : nodes) {
+    const std::string& name = scenario_.nodes[each].name;
+    NodeState& state = site_.state(each);
+    const Traffic traffic = std::exchange(state.traffic, {});
+    records_.write(records::Life{at, name, event});
+    state.up = false;
+    state.steered = 0;
+    records_.write(records::Usage{name, ending.cpu / std::ssize(nodes),
+                                  ending.peak_kb * 1024 / std::ssize(nodes), traffic.sent_bytes,
+                                  traffic.received_bytes, traffic.frame_bytes});
+  }
 }
 
 void Supervisor::shut_down_robots() {

@@ -44,6 +44,9 @@ class Supervisor {
     bool crashed = false;
   };
 
+  // Null if the node has a process to itself. A crowd's Process is that of its first robot.
+  [[nodiscard]] const Crowd* crowd_of(NodeIndex node) const;
+  [[nodiscard]] Crowd nodes_with(NodeIndex node) const;
   Result<> make(const FaultEvent& event);
   Result<> strike(NodeIndex node, FaultKind kind);
   Result<> settle(NodeIndex node);

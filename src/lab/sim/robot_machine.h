@@ -12,10 +12,10 @@
 #include "lab/media/odometer.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/restrainers.h"
-#include "lab/sim/spilling_disk.h"
 #include "lab/world/body.h"
 #include "lab/world/camera.h"
 #include "lab/world/keeper_driver.h"
+#include "lab/world/spilling_disk.h"
 
 namespace leash::sim {
 
@@ -111,7 +111,7 @@ class RobotMachine final : public Machine,
   // Records are written in batches, which spares the writer most of its cache misses.
   std::vector<records::Motor> motors_;
   std::vector<records::Frame> frames_;
-  std::deque<SpillingDisk> disks_;  // The last is in use; the others were wiped.
+  std::deque<lab::SpillingDisk> disks_;  // The last is in use; the others were wiped.
   bool disk_stalled_ = false;
   bool disk_full_ = false;
   bool camera_stalled_ = false;

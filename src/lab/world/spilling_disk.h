@@ -1,4 +1,4 @@
-// A robot's disk in the simulator. What a power cut could still take stays in memory; the rest
+// A simulated disk for a robot. What a power cut could still take stays in memory; the rest
 // spills into a real folder, so a long run needs no more memory than a short one.
 #pragma once
 
@@ -13,7 +13,7 @@
 #include "io/disk/disk.h"
 #include "lab/world/power_cut.h"
 
-namespace leash::sim {
+namespace leash::lab {
 
 // It must outlive its files.
 class SpillingDisk final : public io::Disk {
@@ -124,4 +124,4 @@ class SpillingDisk final : public io::Disk {
   Result<> spilled_;
 };
 
-}  // namespace leash::sim
+}  // namespace leash::lab
