@@ -223,6 +223,28 @@ def test_a_site_that_is_lent_nothing_is_told_so_and_drives_once_its_cap_is_raise
     robot.drives()
 
 
+def test_a_contended_reserve_is_given_while_it_is_wanted(make_region):
+    region = make_region("leeds", "york")
+    region.model = Kserve(slow(0.25, steady(0.5)))
+    region.keys("site", "region/york.toml", "--planned-slots", 1.5)
+    region.pool(4)
+    robots = {name: [site.robot() for _ in range(3)] for name, site in region.sites.items()}
+
+    def borrow(**slots):
+        return wait_for(lambda: slots == {site["name"]: site["borrowed_slots"]
+                                          for site in region.status()["sites"]}, 30)
+
+    assert borrow(leeds=2, york=2), region.status()
+    region.keys("site", "region/leeds.toml", "--reserved-slots", 3)
+    region.keys("issue", "region", "zone")
+    assert borrow(leeds=3, york=1), region.status()
+    robots["leeds"][0].drives()
+    for robot in robots["leeds"]:
+        robot.exit()
+    assert borrow(leeds=0, york=4), region.status()
+    robots["york"][0].drives()
+
+
 def masters(make_site, sites=""):
     """A region's folder with no node running, and `leash keys` beside it."""
     hub = make_site(relays=0)
