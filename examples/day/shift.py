@@ -1,6 +1,7 @@
 """A small day in a warehouse, on a cluster of real processes. See docs/tasks.md.
 
-The control room acts only by orders, and learns only from `leash status` and the robots' logs.
+The control room acts only by Leash's orders and by VDA 5050. It learns only from `leash status`, the
+vehicles' states and their logs. Each step waits for a fact, and never for a time.
 """
 
 import argparse
@@ -18,9 +19,12 @@ from typing import Any
 
 import leash
 from cluster import Cluster
-from robot import CANARY, CRASHING, DIVERTED, GIVING_WAY, IN_THE_AISLE, MORNING, PICKERS, RUSHED
+from fleet import PATIENCE_S, FleetManager, Places
 
-PATIENCE_S = 300
+PICKERS = [f"picker-{number}" for number in range(10)]
+RUSHED, IN_THE_AISLE, CANARY, DIVERTED, GIVING_WAY, CRASHING = PICKERS[:6]
+MAP: Places = {"shelf": (1.5, 0), "aisle": (3, 0), "dock": (4, 1), "bin": (7, 1), "spill": (6, 2),
+               "gate": (8, 1), "bay": (900, 4), "yard": (900, 0), "depot": (900, 1)}
 WET_FROM_X, WET_TO_X, WET_SPEED = 1.0, 1.5, 0.3
 BRAKING_ROOM_M = 0.5
 
@@ -32,14 +36,15 @@ def expect(holds: bool, complaint: str) -> None:
         raise RuntimeError(complaint)
 
 
-def has_morning_work(robot: dict[str, Any]) -> bool:
-    return bool(robot["instruction"].removeprefix("drive to ") in MORNING.values())
+def places(*names: str) -> Places:
+    return {name: MAP[name] for name in names}
 
 
 class ControlRoom:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.orders = leash.Operator(cluster.add_operator("day-shift"), cluster.relays)
+        self.fleet = FleetManager(*cluster.broker)
         self.began = time.monotonic()
 
     def say(self, text: str) -> None:
@@ -61,37 +66,60 @@ class ControlRoom:
         start = self.wait_until(f"watching {picker}", bool)[picker]["driven_m"]
         self.wait_until(what, lambda robots: robots[picker]["driven_m"] > start + 3)
 
+    def see_the_canary_on(self, version: str, what: str) -> None:
+        self.wait_until(f"{version} plans for {CANARY}",
+                        lambda _: self.versions_of(CANARY)[-1:] == [version])
+        self.see_it_drive(CANARY, what)
+
     def open_the_floor(self) -> None:
         closed = self.orders.hold(all=True, why="the shift has not begun")
         self.orders.model("nav-1", force=True, all=True, why="the model in production")
         wet = self.orders.limit(WET_SPEED, robots=[IN_THE_AISLE], why="wet floor",
                                 area=[WET_FROM_X - BRAKING_ROOM_M, -1, WET_TO_X, 1])
         for picker in PICKERS:
-            self.cluster.add_robot(picker)
+            self.cluster.add_robot(picker, weight=8 if picker == RUSHED else 1)
+        for picker in PICKERS:
+            self.fleet.assign(picker, "morning", places("shelf", "aisle"), horizon=places("dock"))
         self.wait_until(f"{len(PICKERS)} robots have started under a hold, with three tasks each",
                         lambda robots: all(one["state"] == "held" for one in robots.values()))
+        self.fleet.act(GIVING_WAY, "startPause")
         self.orders.lift(closed["id"], why="the shift begins")
+        self.await_no_alarm(f"{GIVING_WAY}: held in traffic")
+        self.fleet.act(GIVING_WAY, "stopPause")
 
-        self.wait_until(f"{GIVING_WAY} gives way",
-                        lambda robots: "in traffic" in (robots[GIVING_WAY]["pause"] or ""))
-        self.expect_no_alarm()
-        self.wait_until(f"{RUSHED}, whose tasks are rushed, is done",
-                        lambda robots: not has_morning_work(robots[RUSHED]))
-        self.wait_until("all 30 tasks are done",
-                        lambda robots: not any(map(has_morning_work, robots.values())))
+        for picker in PICKERS:
+            self.fleet.send_route(picker, "morning", 1, 2, places("aisle", "dock"), {})
+        self.say("the way to the dock is released")
+        for picker in PICKERS:
+            self.fleet.await_arrival(picker, "dock")
+        self.say("all 30 tasks are done")
         self.orders.lift(wet["id"], why="dry again")
 
+    def divert_a_picker(self) -> None:
+        self.fleet.assign(DIVERTED, "afternoon", places("bin", "bay"))
+        self.fleet.wait(DIVERTED, lambda state: state["lastNodeId"] == "bin")
+        self.fleet.act(DIVERTED, "cancelOrder")
+        self.fleet.assign(DIVERTED, "urgent", places("spill", "gate", "yard"))
+        self.say(f"{DIVERTED} is called away to a spill")
+
     def hold_a_drill(self) -> None:
+        for picker in CANARY, CRASHING:
+            self.fleet.assign(picker, "afternoon", places("depot"))
         drill = self.orders.hold(all=True, why="fire drill", wait=True)
         self.say(f"{len(drill['obeying'])} robots stand for a drill")
-        boot = self.wait_until(f"{CRASHING} and both relays crash", bool)[CRASHING]["boot"]
-        for name in (CRASHING, "relay-a", "relay-b"):
+        boot = self.wait_until(f"{CRASHING}, relays and broker crash", bool)[CRASHING]["boot"]
+        for name in (CRASHING, "relay-a", "relay-b", "broker"):
             self.cluster.kill(name)
         self.cluster.add_relays()
+        self.cluster.add_broker()
         self.cluster.start_robot(CRASHING)
-        back = self.wait_until("they are back", lambda robots: robots[CRASHING]["boot"] != boot)
-        robot = back[CRASHING]
-        expect(robot["driven_m"] == 0 and "fire drill" in robot["restraints"], "a hold was lost")
+        self.fleet.wait(CRASHING, lambda state: not state["orderId"])
+        self.fleet.assign(CRASHING, "again", places("depot"))
+        self.wait_until("they are back", lambda robots: robots[CRASHING]["boot"] != boot)
+        back = self.wait_until(f"{CRASHING} has its route again, and is still held",
+                               lambda robots: robots[CRASHING]["instruction"]
+                               and "fire drill" in str(robots[CRASHING]["restraints"]))
+        expect(back[CRASHING]["driven_m"] == 0, "a hold was lost")
         self.orders.lift(drill["id"], why="all are back inside")
         self.see_it_drive(CRASHING, "the drill is over")
 
@@ -99,37 +127,44 @@ class ControlRoom:
         self.cluster.add_server("gpu-canary", "nav-2", slots=2)
         self.wait_until("nav-2 has a server", lambda _: "nav-2" in self.cluster.status())
         trial = self.orders.model("nav-2", "nav-1", robots=[CANARY], why="canary", wait=True)
-        self.see_it_drive(CANARY, f"{CANARY}, a tenth of the fleet, drives on nav-2")
+        self.see_the_canary_on("nav-2", f"{CANARY}, a tenth of the fleet, drives on nav-2")
         self.cluster.stop("gpu-canary")
-        self.see_it_drive(CANARY, f"that server has stopped, and {CANARY} drives on its fallback")
+        self.see_the_canary_on("nav-1", "that server has stopped, and the fallback drives")
         self.orders.lift(trial["id"], why="the trial is over")
         self.wait_until(f"{CANARY} is pinned to nav-1 again",
                         lambda robots: robots[CANARY]["pinned_version"] == "nav-1")
-        self.see_it_drive(CANARY, f"{CANARY} drives on nav-1 again")
+        self.see_the_canary_on("nav-1", f"{CANARY} drives on nav-1 again")
 
     def end_the_shift(self) -> None:
-        self.wait_until(f"{DIVERTED} has seen to a spill, and is on its last task",
-                        lambda robots: "x=900" in robots[DIVERTED]["instruction"])
+        self.fleet.wait(DIVERTED, lambda state: state["lastNodeId"] == "gate")
+        self.say(f"{DIVERTED} has seen to the spill, and is on its last task")
         self.orders.hold(all=True, why="the shift is over", wait=True)
         for picker in PICKERS:
             self.cluster.stop(picker)
-        self.say(f"all have signed off, {DIVERTED} with a task unfinished")
-        self.expect_no_alarm()
+        self.wait_until(f"all have signed off, {DIVERTED} with a task unfinished",
+                        lambda robots: all(one["state"] == "signed_off" for one in robots.values()))
+        self.await_no_alarm(f"{DIVERTED}: signed off")
         for order in self.orders.list(history=True):
             ending = order["lifted"]["why"] if "lifted" in order else "it stands"
             print(f"  {order['id']}  {order['verb']} by {order['by']}: {order['why']}; {ending}")
 
-    def expect_no_alarm(self) -> None:
-        time.sleep(3)  # By then a silent robot counts as unheard.
-        status = self.cluster.status()
-        with open(self.cluster.folder / "status.txt", "a") as record:
-            record.write(status)
-        expect("FAULT" not in status, f"normal work raised an alarm:\n{status}")
+    def await_no_alarm(self, news: str) -> None:
+        """Until status tells of that as normal work."""
+        def is_told(_: Robots) -> bool:
+            status = self.cluster.status()
+            if news not in status or "FAULT" in status:
+                return False
+            with open(self.cluster.folder / "status.txt", "a") as record:
+                return record.write(status) > 0
+        self.wait_until(f'status says "{news}", with no alarm', is_told)
 
     def ticks_of(self, picker: str) -> list[dict[str, str]]:
         self.cluster.run("log", "export", f"logs/{picker}", "--csv", f"{picker}.csv")
         with open(self.cluster.folder / f"{picker}.csv") as table:
             return list(csv.DictReader(table))
+
+    def versions_of(self, picker: str) -> list[str]:
+        return [tick["model_version"] for tick in self.ticks_of(picker) if tick["source"] == "plan"]
 
     def read_the_logs(self) -> None:
         x, fastest = 0.0, 0.0
@@ -139,8 +174,7 @@ class ControlRoom:
                 fastest = max(fastest, float(tick["v"]))
         self.say(f"{IN_THE_AISLE} crossed the wet floor at up to {fastest:.2f} m/s")
         expect(0 < fastest <= WET_SPEED, f"the limit there was {WET_SPEED} m/s")
-        tried = [picker for picker in PICKERS
-                 if any(tick["model_version"] == "nav-2" for tick in self.ticks_of(picker))]
+        tried = [picker for picker in PICKERS if "nav-2" in self.versions_of(picker)]
         expect(tried == [CANARY], f"nav-2 planned for {tried}")
 
 
@@ -162,9 +196,11 @@ def main() -> int:
         cluster = Cluster(arguments.leash, folder)
         try:
             cluster.add_relays()
+            cluster.add_broker()
             cluster.add_server("gpu-1", "nav-1", slots=2)
             room = ControlRoom(cluster)
             room.open_the_floor()
+            room.divert_a_picker()
             room.hold_a_drill()
             room.try_a_model()
             room.end_the_shift()

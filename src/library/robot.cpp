@@ -235,6 +235,10 @@ void Robot::set_radio(std::string cell, double mbit_s) {
   impl_->robot.set_radio(std::move(cell), mbit_s);
 }
 
+void Robot::set_battery(double percent, bool charging) {
+  impl_->robot.set_battery(percent, charging);
+}
+
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
 void Robot::set_hold(bool hold) noexcept { impl_->robot.restraints().set_hold(hold); }

@@ -23,6 +23,8 @@ enum class Source : std::uint8_t {
   kNoStopNode,
   kBase,
   kOperator,
+  kFleetPause,
+  kFleetEdge,
 };
 
 // An owner can always end its own restraint. The rest says who else can.
@@ -47,6 +49,8 @@ inline constexpr SourceRules kSources[] = {
     {"no_stop_node", "a missing stop node", "without", "without", false},
     {"base", "the base's fault", "lift", "fault", false},
     {"operator", "an operator's order", "", "", false},
+    {"fleet_pause", "the fleet manager", "", "", true},
+    {"fleet_edge", "the fleet manager", "", "", false},
 };
 
 constexpr const SourceRules& rules_of(Source source) {

@@ -169,6 +169,7 @@ void bind_robot(py::module_& module) {
       .def("tasks", forward(&Robot::tasks))
       .def("boot", forward(&Robot::boot))
       .def("set_radio", forward(&Robot::set_radio), "cell"_a, "mbit_s"_a = 0)
+      .def("set_battery", forward(&Robot::set_battery), "percent"_a, "charging"_a = false)
       .def("set_model", forward(&Robot::set_model), "version"_a, "fallback"_a = "")
       .def("set_local_stop", forward(&Robot::set_local_stop), "stop"_a)
       .def("set_hold", forward(&Robot::set_hold), "hold"_a)

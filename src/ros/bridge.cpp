@@ -112,6 +112,13 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
     };
     dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
   }
+  if (config_.robot.vda5050) {
+    const auto take_battery = [this](const BatteryState& battery, Origin) {
+      constexpr int kCharging = 1;
+      robot_.set_battery(100 * battery.percentage, battery.power_supply_status == kCharging);
+    };
+    dds.read(config_.ros.battery, kBatteryState, QosLevel::kBestEffort, take_battery);
+  }
   if (config_.ros.odometry.empty()) return;
   const auto take_odometry = [this](const Odometry& odometry, Origin) {
     base_.hear_odometry();

@@ -90,6 +90,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.answer = names.read("answer_topic", "leash/answer");
   settings.model = names.read("model_topic", "leash/model");
   settings.radio = names.read("radio_topic", "leash/radio");
+  settings.battery = names.read("battery_topic", "battery_state");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
   const bool apart =

@@ -34,6 +34,7 @@ struct Settings {
   std::string answer;
   std::string model;
   std::string radio;
+  std::string battery;
   std::string speed_limit;
   std::vector<std::string> stops;
   std::string release;

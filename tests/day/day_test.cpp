@@ -81,12 +81,12 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
               AllOf(HasSubstr("picker-4: held in traffic for"), HasSubstr("picker-3: signed off"),
                     HasSubstr("yard"), HasSubstr("By day-shift: the shift is over")));
 
-  EXPECT_THAT(test::text_of(day + "/picker-5.txt"), HasSubstr("takes up 2 lost tasks again"));
   EXPECT_THAT(test::text_of(day + "/picker-3.ended"),
-              HasSubstr("dock DONE\nbay CANCELLED\nspill DONE\nbin DONE\ngate DONE\nyard DROPPED"));
+              HasSubstr("dock DONE\nafternoon/bin DONE\nafternoon/bay CANCELLED\n"
+                        "urgent/spill DONE\nurgent/gate DONE\nurgent/yard DROPPED"));
   for (int picker = 0; picker < 10; ++picker) {
     EXPECT_THAT(test::text_of(fmt::format("{}/picker-{}.ended", day, picker)),
-                testing::StartsWith("shelf DONE\naisle DONE\ndock DONE\n"));
+                testing::StartsWith("morning/shelf DONE\nmorning/aisle DONE\nmorning/dock DONE\n"));
   }
 
   const auto log_of = [&](int picker) {
@@ -94,13 +94,13 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   };
   EXPECT_THAT(log_of(0),
               AllOf(HasSubstr("asks for a weight of 8"), HasSubstr("instruction 3, chained"),
-                    HasSubstr("instruction 3 is done")));
+                    HasSubstr("for task \"morning/dock\"")));
   EXPECT_THAT(log_of(1), HasSubstr("the speed is limited to 0.3 m/s"));
   EXPECT_THAT(log_of(2),
               AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
-  EXPECT_THAT(log_of(3), AllOf(HasSubstr("brakes early: the instruction changed"),
-                               HasSubstr("leaving 1 unfinished: \"yard\"")));
-  EXPECT_THAT(log_of(4), HasSubstr("it is held in traffic"));
+  EXPECT_THAT(log_of(3), HasSubstr("leaving 1 unfinished: \"urgent/yard\""));
+  EXPECT_THAT(log_of(4), HasSubstr("a hold from the fleet manager"));
+  EXPECT_THAT(log_of(5), HasSubstr("for task \"again/depot\""));
 }
 
 }  // namespace

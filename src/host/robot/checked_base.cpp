@@ -31,6 +31,7 @@ guard::Senses CheckedBase::sense() {
   if (check_.take_slow_stops()) stops_slowly_.set(true);
   if (const auto stop = check_.take_stop()) timed_stops_.push(*stop);
   guard::Senses senses = base_.sense();
+  seen_at_rest_ = senses.base_at_rest ? clock_.now() : kNever;
   const Restraints::InForce restraints = restraints_.take();
   senses.speed_limit_um_s = restraints.limit_um_s;
   senses.pins = pins_;
@@ -62,6 +63,7 @@ guard::Senses CheckedBase::sense() {
 
 void CheckedBase::send(const guard::Command& command) {
   base_.send(command);
+  rested_at_ = command.velocity == Velocity{} ? seen_at_rest_ : kNever;
   if (!command.between_ticks) check_.on_command(clock_.now(), command.velocity, command.source);
 }
 

@@ -28,6 +28,11 @@ class CheckedBase final : public MotorBase {
   bool take_timed_stop(robot::TimedStop& stop) { return timed_stops_.pop(stop); }
   // Counts a change of the models that may plan. From any thread.
   std::uint32_t add_pin() { return ++pins_; }
+  // When the last command was decided, if it was zero and the base at rest. From any thread.
+  [[nodiscard]] std::optional<Instant> rested_at() const {
+    const Instant time = rested_at_;
+    return time == kNever ? std::nullopt : std::optional(time);
+  }
 
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
@@ -48,6 +53,8 @@ class CheckedBase final : public MotorBase {
   Restraints::Flag& stops_slowly_;
   FollowingCheck check_;
   std::atomic<std::uint32_t> pins_ = 0;
+  Instant seen_at_rest_ = kNever;  // By the last sense().
+  std::atomic<Instant> rested_at_ = kNever;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
   boost::lockfree::spsc_queue<robot::TimedStop, boost::lockfree::capacity<16>> timed_stops_;

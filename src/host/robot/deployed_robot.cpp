@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "host/robot/real_time.h"
+#include "host/robot/refused_priority.h"
 #include "host/robot/wifi.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/outlets.h"
@@ -15,16 +16,12 @@
 namespace leash::host {
 namespace {
 
-constexpr std::string_view kNoRealTime =
-    "the motor loop has no real-time priority, so a busy computer can make it miss ticks; allow "
-    "priority 40 with LimitRTPRIO or `ulimit -r`";
-
 // A robot that may not start leaves no boot in its log, and sends its base nothing.
 std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
   if (config.require_real_time && !may_run_urgently()) {
     throw std::runtime_error(fmt::format(
         "{}. If missed ticks can do no harm, write require_real_time = false at the config's top",
-        kNoRealTime));
+        explain_refused_priority()));
   }
   or_throw(check_folder(config.log_folder, config.options.declared.pretend_hardware));
   io::close_to_others(spare_folder_for(config.log_folder));
@@ -47,7 +44,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       orders_(config.log_folder / "orders"),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
-      custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn) {
+      custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn),
+      fleet_(config.vda5050, *this, voice) {
   const bool keeps_frames = config.options.past_frames.count > 0;
   const auto add_filter = [&](const std::string& camera, bool counts) {
     const bool rendered = std::ranges::count(config.options.declared.rendered_cameras, camera) > 0;
@@ -70,6 +68,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
+  fleet_.on_frame(captured, state);
   post_image([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
     if (clean("", captured, jpeg)) host_.control()->add_frame(captured, jpeg, state);
   });
@@ -108,9 +107,14 @@ bool DeployedRobot::clean(const std::string& camera, Instant captured, std::stri
   return whole.value_or(false);
 }
 
-TaskId DeployedRobot::add(Task task, Result<> (Tasks::*how)(Task)) {
+TaskId DeployedRobot::follow_task(TaskId after, Task task) {
+  return add(std::move(task),
+             [after](Tasks& tasks, Task next) { return tasks.follow(after, std::move(next)); });
+}
+
+TaskId DeployedRobot::add(Task task, const std::function<Result<>(Tasks&, Task)>& how) {
   const TaskId id = task.id = TaskId{++last_task_};
-  std::ignore = (host_.tasks().*how)(std::move(task));  // Its end tells of a refusal.
+  std::ignore = how(host_.tasks(), std::move(task));  // Its end tells of a refusal.
   follow_tasks();
   return id;
 }
@@ -200,7 +204,7 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
 }
 
 void DeployedRobot::on_status(const RobotStatus& status) {
-  if (!epoch_ && !host_.ticks().urgent()) voice_.warn(std::string(kNoRealTime));
+  if (!epoch_ && !host_.ticks().urgent()) voice_.warn(explain_refused_priority());
   const Result<>& locked = host_.ticks().memory_lock();
   if (!epoch_ && !locked) voice_.warn(locked.error().message);
   if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {

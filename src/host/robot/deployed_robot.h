@@ -18,6 +18,7 @@
 #include "host/order_file.h"
 #include "host/outlet.h"
 #include "host/robot/checked_base.h"
+#include "host/robot/fleet_link.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
 #include "io/net/secure_network.h"
@@ -41,10 +42,11 @@ class DeployedRobot {
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
   void add_view(std::string camera, Instant captured, std::string jpeg);
   [[nodiscard]] BootId boot() const { return host_.boot(); }
-  // As in Tasks, which they have changed when they return. The first three give the task its id.
+  // As in Tasks, which they have changed when they return. The first four give the task its id.
   TaskId set_task(Task task) { return add(std::move(task), &Tasks::replace); }
   TaskId queue_task(Task task) { return add(std::move(task), &Tasks::queue); }
   TaskId insert_task(Task task) { return add(std::move(task), &Tasks::insert); }
+  TaskId follow_task(TaskId after, Task task);
   bool cancel_task(TaskId id);
   [[nodiscard]] const Tasks& tasks() { return host_.tasks(); }
   void finish_task(TaskId id);
@@ -52,6 +54,7 @@ class DeployedRobot {
   void set_model(std::string version, std::string fallback);
   // As in Control. From then on, what Linux says of its Wi-Fi is ignored.
   void set_radio(std::string cell, double mbit_s);
+  void set_battery(double percent, bool charging) { fleet_.set_battery(percent, charging); }
   void shut_down();
 
   // `listener` is called on a thread of its own, which the destructor waits for. If it falls a
@@ -80,7 +83,7 @@ class DeployedRobot {
   void on_status(const RobotStatus& status);
   void post_image(std::function<void()> take);
   bool clean(const std::string& camera, Instant captured, std::string& jpeg);
-  TaskId add(Task task, Result<> (Tasks::*how)(Task));
+  TaskId add(Task task, const std::function<Result<>(Tasks&, Task)>& how);
   void follow_tasks();
 
   io::Loop& loop_;
@@ -118,6 +121,7 @@ class DeployedRobot {
   std::function<void(const TaskStatus&)> end_listener_;
   Outlet outlet_;                   // Last, since a listener may call any of the above.
   std::promise<void> done_synced_;  // The outlet waits until it is replaced or destroyed.
+  FleetLink fleet_;
 };
 
 }  // namespace leash::host

@@ -284,8 +284,10 @@ std::string Restraints::inherited() const {
   if (limit_inherited_) sentences.emplace_back(if_limit_inherited_);
   for (const orders::Restraint& one : set_.all()) {
     if (!one.inherited) continue;
+    const bool is_pause = one.key.source == orders::Source::kFleetPause;
     sentences.push_back(fmt::format("{}, stands from before the restart; to lift it: {}",
-                                    one.describe(), how_to_lift_others_));
+                                    one.describe(),
+                                    is_pause ? "send stopPause" : how_to_lift_others_));
   }
   return fmt::to_string(fmt::join(sentences, "; "));
 }

@@ -106,7 +106,7 @@ std::string describe_tasks(const RobotConfig& config) {
     text += fmt::format("  each frame waits for the cameras {} too\n",
                         fmt::join(options.cameras, ", "));
   }
-  return text;
+  return config.vda5050 ? text + describe(*config.vda5050) : text;
 }
 
 std::vector<std::string> read_interfaces(config::Table& root) {
@@ -137,6 +137,7 @@ RobotConfig read_robot_config(config::Table root) {
   // No default is safe: only the robot's builder knows what its base does when commands cease.
   root.table("limits").require("base_timeout_ms", "40");
   config.options.limits = guard::without_deadlines(config.options.limits);
+  if (config.vda5050) config.vda5050->limits = config.options.limits;
   return config;
 }
 
@@ -178,6 +179,9 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
   config.custody = retention::read_custody_settings(log);
+  if (root.has("vda5050")) {
+    config.vda5050 = vda5050::read_settings(root.table("vda5050"), options.name, options.limits);
+  }
   return config;
 }
 

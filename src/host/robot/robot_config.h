@@ -11,6 +11,7 @@
 #include "host/robot/restraints.h"
 #include "host/robot/robot_host.h"
 #include "retention/custodian.h"
+#include "vda5050/settings.h"
 
 namespace leash::host {
 
@@ -21,6 +22,7 @@ struct RobotConfig {
   OdometryTolerance odometry;
   std::filesystem::path log_folder;
   retention::CustodySettings custody;
+  std::optional<vda5050::Settings> vda5050;
   Restraints::HowTo how_to;
   std::string wifi = "auto";  // The interface whose access point is its radio cell, or "off".
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.

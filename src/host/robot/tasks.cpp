@@ -50,6 +50,7 @@ Result<> Tasks::replace(Task task) {
   const std::lock_guard lock(mutex_);
   drop_all("another task replaced it");
   ++cuts_;
+  to_follow_ = {};
   route_broken_ = !checked && !task.instruction.empty();
   if (!task.instruction.empty()) return add(std::move(task), checked, true, "the robot parks");
   end({task.id, TaskState::kDone, "an empty instruction only parks the robot", task.name});
@@ -72,6 +73,19 @@ Result<> Tasks::insert(Task task) {
   return add(std::move(task), checked, true, "the other tasks go on").map([this] { ++cuts_; });
 }
 
+Result<> Tasks::follow(TaskId after, Task task) {
+  Result<> checked = check(task);
+  const std::lock_guard lock(mutex_);
+  if (after != TaskId{} && after != to_follow_) checked = fail("the task before it was withdrawn");
+  return add(std::move(task), checked, false, "the route ends before this one").map([&] {
+    to_follow_ = open_.back()->id;
+    if (const auto before = find(open_, after); before != open_.end()) {
+      before->swap(open_.back());
+      remove(open_.end() - 1, TaskState::kDone, "the route goes on");
+    }
+  });
+}
+
 bool Tasks::finish(TaskId id, std::string reason) {
   const std::lock_guard lock(mutex_);
   if (open_.empty() || open_.front()->id != id) return false;
@@ -86,6 +100,7 @@ bool Tasks::cancel(TaskId id) {
   const auto task = find(open_, id);
   if (task == open_.end()) return false;
   if (task == open_.begin()) ++cuts_;
+  if (id == to_follow_) to_follow_ = {};
   remove(task, TaskState::kCancelled, "the robot's software cancelled it");
   return true;
 }

@@ -63,6 +63,10 @@ class Tasks {
   Result<> queue(Task task);
   // Before all others. The one that it interrupts is next.
   Result<> insert(Task task);
+  // For one caller, which gives a route one task at a time. `after` is its last task, or none. If
+  // that is open, it ends as done and this takes its place. This is refused if anyone has since
+  // cancelled that or called replace(), so that no step of the route outlives a park.
+  Result<> follow(TaskId after, Task task);
   // True if that is the current task. The next, if any, takes its place.
   bool finish(TaskId id, std::string reason = "the robot's software finished it");
   // True if that task was current or queued.
@@ -94,6 +98,7 @@ class Tasks {
   std::deque<TaskStatus> ended_;
   std::atomic<std::uint64_t> cuts_ = 0;
   std::size_t goal_bytes_ = 0;
+  TaskId to_follow_{};
   bool route_broken_ = false;
   bool closed_ = false;
 };

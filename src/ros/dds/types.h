@@ -8,6 +8,7 @@ namespace leash::ros {
 using Bool = std_msgs_msg_dds__Bool_;
 using String = std_msgs_msg_dds__String_;
 using CompressedImage = sensor_msgs_msg_dds__CompressedImage_;
+using BatteryState = sensor_msgs_msg_dds__BatteryState_;
 using Odometry = nav_msgs_msg_dds__Odometry_;
 using SpeedLimit = nav2_msgs_msg_dds__SpeedLimit_;
 using TwistStamped = geometry_msgs_msg_dds__TwistStamped_;
@@ -39,6 +40,9 @@ inline constexpr MessageType kTwist{
 inline constexpr MessageType kTwistStamped{
     &geometry_msgs_msg_dds__TwistStamped__desc,
     "5f0fcd4f81d5d06ad9b4c4c63e3ea51b82d6ae4d0558f1d475229b1121db6f64"};
+inline constexpr Type<BatteryState> kBatteryState{
+    &sensor_msgs_msg_dds__BatteryState__desc,
+    "4bee5dfce981c98faa6828b868307a0a73f992ed0789f374ee96c8f840e69741"};
 inline constexpr Type<SpeedLimit> kSpeedLimit{
     &nav2_msgs_msg_dds__SpeedLimit__desc,
     "83d8e4e842559f4d9a988b19d31b162216ec738536389f98438d1a166f91845a"};

@@ -1,7 +1,7 @@
 // One ROS 2 node, on Cyclone DDS or (with -DON_FAST_DDS) on Fast DDS, that obeys lines on its
 // standard input.
-//   pub TOPIC bool|string|limit RELIABLE LATCHED DEPTH LEASE_MS    say TOPIC VALUE    repeat TOPIC
-//   HZ VALUE quiet TOPIC    match TOPIC    listen TOPIC LATCHED DEPTH    base STAMPED    camera
+//   pub TOPIC bool|string|limit|battery RELIABLE LATCHED DEPTH LEASE_MS    say TOPIC VALUE repeat
+//   TOPIC HZ VALUE quiet TOPIC    match TOPIC    listen TOPIC LATCHED DEPTH    base STAMPED camera
 //   FILE    set NAME VALUE
 // A string's VALUE is in hex. It prints "TIME KIND ...", on CLOCK_BOOTTIME, and exits cleanly at
 // the input's end.
@@ -122,6 +122,7 @@ fast::Topic* topic(const string& name, const string& kind) {
   static const std::map<string, string> types{
       {"bool", "std_msgs::msg::dds_::Bool_"},
       {"string", "std_msgs::msg::dds_::String_"},
+      {"battery", "sensor_msgs::msg::dds_::BatteryState_"},
       {"limit", "nav2_msgs::msg::dds_::SpeedLimit_"},
       {"image", "sensor_msgs::msg::dds_::CompressedImage_"},
       {"odom", "nav_msgs::msg::dds_::Odometry_"},
@@ -174,6 +175,14 @@ void put_bool(Writer w, bool b) {
 }
 void put_string(Writer w, const string& s) {
   send(w, [&](Cdr& c) { c << s; });
+}
+void put_charging(Writer w, float share) {
+  send(w, [&](Cdr& c) {
+    header(c, wall());
+    c << 24.F << 20.F << 1.F << 5.F << 10.F << 10.F << share << uint8_t{1} << uint8_t{0}
+      << uint8_t{0} << true;
+    c << std::vector{4.F} << std::vector<float>() << string("bay") << string();
+  });
 }
 void put_limit(Writer w, bool percent, double x) {
   send(w, [&](Cdr& c) {
@@ -240,6 +249,7 @@ dds_entity_t topic(const string& name, const string& kind) {
   static const std::map<string, const dds_topic_descriptor_t*> types{
       {"bool", &std_msgs_msg_dds__Bool__desc},
       {"string", &std_msgs_msg_dds__String__desc},
+      {"battery", &sensor_msgs_msg_dds__BatteryState__desc},
       {"limit", &nav2_msgs_msg_dds__SpeedLimit__desc},
       {"image", &sensor_msgs_msg_dds__CompressedImage__desc},
       {"odom", &nav_msgs_msg_dds__Odometry__desc},
@@ -277,6 +287,13 @@ void put_bool(Writer w, bool b) {
 }
 void put_string(Writer w, const string& s) {
   std_msgs_msg_dds__String_ m{(char*)s.c_str()};
+  dds_write(w, &m);
+}
+void put_charging(Writer w, float share) {
+  sensor_msgs_msg_dds__BatteryState_ m{header(wall())};
+  m.percentage = share;
+  m.power_supply_status = 1;
+  m.location = m.serial_number = (char*)"";
   dds_write(w, &m);
 }
 void put_limit(Writer w, bool percent, double x) {
@@ -343,6 +360,8 @@ string unhex(const string& hex) {
 void say(Publisher& p, const string& value) {
   if (p.kind == "bool")
     put_bool(p.writer, value == "1");
+  else if (p.kind == "battery")
+    put_charging(p.writer, atof(value.c_str()));
   else if (p.kind == "limit")
     put_limit(p.writer, value.back() == '%', atof(value.c_str()));
   else
@@ -350,8 +369,8 @@ void say(Publisher& p, const string& value) {
 }
 
 int main() {
-  for (auto name :
-       {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off", "backdate"})
+  for (auto name : {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off",
+                    "backdate", "travels"})
     knobs[name] = 0;
   start();
   std::vector<std::thread> threads;
@@ -407,8 +426,9 @@ int main() {
       in >> o.latched >> o.depth;
       hear_text(name, o, [name](const string& s) { print("heard " + name + " " + s); });
     }
-    if (verb ==
-        "base") {  // Ideal wheels that keep to a command for 50 ms. Odometry's x is the time.
+    if (verb == "base") {
+      // Ideal wheels that keep to a command for 50 ms. Odometry's x is the time, unless it
+      // `travels`.
       hear_twist("/cmd_vel", name == "1", [](double v, double w, double stamp) {
         told_v = v;
         told_w = w;
@@ -418,10 +438,11 @@ int main() {
         print(text);
       });
       threads.emplace_back([w = writer("/odom", "odom", {})] {
-        for (; !ending; nap(0.02)) {
+        for (double x = 0; !ending; nap(0.02)) {
           const bool told = now() < told_at + 0.05;
+          x += told * told_v * 0.02;
           if (!knobs.at("odom_off"))
-            put_odom(w, wall() + knobs.at("odom_lead"), fmod(now(), 1000),
+            put_odom(w, wall() + knobs.at("odom_lead"), knobs.at("travels") ? x : fmod(now(), 1000),
                      told * told_v + knobs.at("rolling"), told * told_w);
         }
       });

@@ -1,0 +1,199 @@
+#include "host/robot/fleet_link.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/quotes.h"
+#include "host/robot/deployed_robot.h"
+#include "host/signals_blocked.h"
+#include "log/hindrance.h"
+#include "vda5050/broker.h"
+
+namespace leash::host {
+namespace {
+
+orders::Key fleet_pause() { return {orders::Source::kFleetPause, orders::Effect::kHold}; }
+
+bool has_fleet_pause(Restraints& restraints) {
+  bool found = false;
+  restraints.change([&](const orders::Set& set) { found = set.find(fleet_pause()) != nullptr; });
+  return found;
+}
+
+}  // namespace
+
+class FleetLink::Running final : vda5050::Robot {
+ public:
+  Running(vda5050::Settings settings, DeployedRobot& robot, Voice voice)
+      : settings_(std::move(settings)),
+        robot_(robot),
+        voice_(std::move(voice)),
+        vehicle_(settings_, *this, has_fleet_pause(robot.restraints())),
+        broker_(settings_, {std::bind_front(&Running::connection, this),
+                            std::bind_front(&Running::on_subscribed, this),
+                            std::bind_front(&Running::on_message, this),
+                            std::bind_front(&Running::on_lost, this)}),
+        thread_(std::bind_front(&Running::run, this)) {}
+
+  void sense(const std::function<void(vda5050::Facts&)>& change) {
+    const std::lock_guard lock(sensed_mutex_);
+    change(sensed_);
+    has_news_ = true;
+    news_.notify_one();
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "leash-vda5050");
+    while (!stop.stop_requested()) {
+      step();
+      std::unique_lock lock(sensed_mutex_);
+      news_.wait_for(lock, stop, vda5050::kLeastStateGap, [this] { return has_news_; });
+      has_news_ = false;
+    }
+    step(true);
+  }
+
+  void step(bool is_last = false) {
+    const std::lock_guard lock(mutex_);
+    const vda5050::Facts now = facts();
+    const auto due = vehicle_.step(now);
+    if (due.factsheet) broker_.publish(reports_.factsheet(clock_.wall()));
+    if (due.state || is_last) broker_.publish(reports_.state(clock_.wall(), vehicle_, now));
+  }
+
+  vda5050::Facts facts() {
+    std::unique_lock lock(sensed_mutex_);
+    vda5050::Facts facts = sensed_;
+    lock.unlock();
+    facts.now = clock_.now();
+    facts.rested_at = robot_.base().rested_at();
+    facts.halt = halt();
+    return facts;
+  }
+
+  std::optional<vda5050::Problem> halt() {
+    std::vector<std::string> others;
+    robot_.restraints().change([&](const orders::Set& set) {
+      for (const orders::Restraint& one : set.all()) {
+        if (one.terms.um_s == 0 && one.key != fleet_pause()) others.push_back(one.describe());
+      }
+    });
+    const log::Hindrance::Reason reason = robot_.hindrance();
+    if (reason != log::Hindrance::NONE && reason != log::Hindrance::HELD) {
+      return {{log::code_of(reason),
+               std::string(log::describe(reason)),
+               {},
+               log::is_base_fault(reason)}};
+    }
+    if (others.empty()) return std::nullopt;
+    return {{log::code_of(log::Hindrance::HELD), fmt::to_string(fmt::join(others, "; "))}};
+  }
+
+  vda5050::Report connection(vda5050::Connection state) {
+    const std::lock_guard lock(mutex_);
+    return reports_.connection(clock_.wall(), state);
+  }
+
+  void on_subscribed() {
+    voice_.inform(fmt::format("takes VDA 5050 orders from {}", settings_.broker.url));
+    trouble_.clear();
+    const std::lock_guard lock(mutex_);
+    vehicle_.on_connected();
+  }
+
+  void on_message(std::string_view topic, std::string_view text, bool retained) {
+    {
+      const std::lock_guard lock(mutex_);
+      vehicle_.on_message(facts(), topic, text, retained);
+    }
+    step();  // Here too, so that no flood of messages keeps the route from being followed.
+  }
+
+  void on_lost(const std::string& why) {
+    if (std::exchange(trouble_, why) == why) return;
+    voice_.warn(fmt::format("no connection to {}, so the robot drives only what is released: {}",
+                            settings_.broker.url, why));
+  }
+
+  TaskId follow(TaskId after, std::string name, std::string instruction) override {
+    return robot_.follow_task(after,
+                              {.instruction = std::move(instruction), .name = std::move(name)});
+  }
+  void finish(TaskId task) override { robot_.finish_task(task); }
+  void cancel(TaskId task) override { robot_.cancel_task(task); }
+  TaskStatus status(TaskId task) override { return robot_.tasks().status(task); }
+  bool has_tasks() override { return robot_.tasks().head().task != nullptr; }
+  void warn(const std::string& sentence) override { warnings_.say(clock_.now(), sentence); }
+
+  void set_pause(bool paused) override {
+    robot_.restraints().change([&](orders::Set& set) { set.keep(fleet_pause(), paused); });
+  }
+
+  void set_limit(const vda5050::Edge& edge) override {
+    const orders::Terms terms{.um_s = Restraints::to_limit_um_s(edge.max_m_s.value_or(0)),
+                              .about = "for edge " + in_quotes(edge.id)};
+    robot_.restraints().change([&](orders::Set& set) {
+      set.keep({orders::Source::kFleetEdge, orders::Effect::kLimit}, edge.max_m_s.has_value(),
+               terms);
+    });
+  }
+
+  const vda5050::Settings settings_;
+  DeployedRobot& robot_;
+  const Voice voice_;
+  const io::Clock& clock_ = io::system_clock();
+  std::mutex sensed_mutex_;  // Guards the next two, and is never held for long.
+  vda5050::Facts sensed_;
+  bool has_news_ = false;
+  std::condition_variable_any news_;
+  std::mutex mutex_;  // Guards the next three.
+  io::Warnings warnings_{voice_.warn};
+  vda5050::Vehicle vehicle_;
+  vda5050::Reports reports_{settings_};
+  std::string trouble_;  // The broker's thread's.
+  vda5050::Broker broker_;
+  std::jthread thread_;
+};
+
+FleetLink::FleetLink(const std::optional<vda5050::Settings>& settings, DeployedRobot& robot,
+                     const Voice& voice) {
+  if (settings) {
+    const SignalsBlocked blocked;
+    running_ = std::make_unique<Running>(*settings, robot, voice);
+  } else if (has_fleet_pause(robot.restraints())) {
+    robot.restraints().change([](orders::Set& set) { set.withdraw(fleet_pause()); });
+    voice.warn("the fleet manager's pause has ended, since the config has no [vda5050]");
+  }
+}
+
+FleetLink::~FleetLink() = default;
+
+void FleetLink::on_frame(Instant captured, std::span<const float> state) {
+  const auto has = [&](std::size_t count) {
+    return state.size() >= count &&
+           std::ranges::all_of(state.first(count), [](float one) { return std::isfinite(one); });
+  };
+  if (!running_ || !has(3) || captured > io::system_clock().now()) return;
+  vda5050::Pose pose{captured, state[0], state[1], state[2]};
+  if (has(5)) pose.velocity = {state[3], state[4]};
+  running_->sense([&](vda5050::Facts& facts) {
+    if (!facts.last_pose || facts.last_pose->seen < captured) facts.last_pose = pose;
+  });
+}
+
+void FleetLink::set_battery(double percent, bool charging) {
+  if (!running_) return;
+  running_->sense([&](vda5050::Facts& facts) {
+    facts.battery.reset();
+    if (percent >= 0 && percent <= 100) facts.battery = {percent, charging};
+  });
+}
+
+}  // namespace leash::host

@@ -1,0 +1,8 @@
+find_package(nlohmann_json REQUIRED)
+leash_library(vda5050 leash_io leash_wire nlohmann_json::nlohmann_json)
+target_include_directories(leash_vda5050 PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>")
+target_compile_definitions(leash_vda5050 PRIVATE LEASH_MQTT=$<BOOL:${LEASH_MQTT}>)
+if(LEASH_MQTT)
+  find_library(MOSQUITTO_LIBRARY mosquitto REQUIRED)
+  target_link_libraries(leash_vda5050 PRIVATE "${MOSQUITTO_LIBRARY}")
+endif()

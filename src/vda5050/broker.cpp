@@ -1,0 +1,268 @@
+#include "vda5050/broker.h"
+
+#if LEASH_MQTT
+
+#include <fcntl.h>
+#include <mosquitto.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <utility>
+
+#include "io/clock.h"
+#include "io/disk/descriptor.h"
+
+namespace leash::vda5050 {
+namespace {
+
+constexpr int kKeepAliveS = 15;
+constexpr Duration kHandshakeWithin = 15s;
+constexpr Duration kGoodbyeWithin = 2s;
+constexpr int kPauseMs = 1000;
+
+const char* unless_empty(const auto& text) { return text.empty() ? nullptr : text.c_str(); }
+
+}  // namespace
+
+// A name's look-up and a TCP connection's start cannot be interrupted, so the thread shares this
+// and may outlive its Broker.
+class Broker::Line {
+ public:
+  Line(const Settings& settings, Client client)
+      : settings_(settings.broker), prefix_(settings.topic_prefix()), client_(std::move(client)) {}
+
+  void run() {
+    pthread_setname_np(pthread_self(), "leash-mqtt");
+    while (!closing_) {
+      try {
+        connect();
+        serve();
+      } catch (const std::runtime_error& error) {
+        tell([&](const Client& client) { client.on_lost(error.what()); });
+      }
+      session_ = {};
+      const Instant again = io::system_clock().now() + kPauseMs * 1ms;
+      while (!closing_ && io::system_clock().now() < again) wait(-1, 0);
+    }
+    ended_.set_value();
+  }
+
+  void publish(Report report) {
+    const std::lock_guard lock(outbox_mutex_);
+    const std::string topic = report.topic;
+    outbox_[topic] = std::move(report);
+    eventfd_write(bell_.number(), 1);
+  }
+
+  void close() {
+    closing_ = true;
+    eventfd_write(bell_.number(), 1);
+    has_ended_.wait_for(kGoodbyeWithin);
+    const std::lock_guard lock(client_mutex_);
+    client_.reset();
+  }
+
+ private:
+  struct Session {
+    std::shared_ptr<mosquitto> handle;
+    std::string trouble;  // The library's codes are vague, and its log says more.
+    bool refused = false;
+    bool subscribed = false;
+    int goodbye = 0;  // The number of that message.
+    bool ended = false;
+  };
+
+  static Line& of(void* line) { return *static_cast<Line*>(line); }
+  [[nodiscard]] mosquitto* handle() const { return session_.handle.get(); }
+
+  void tell(const std::function<void(const Client&)>& what) {
+    const std::lock_guard lock(client_mutex_);
+    if (client_) what(*client_);
+  }
+
+  Report connection(Connection state) {
+    Report report;
+    tell([&](const Client& client) { report = client.connection(state); });
+    return report;
+  }
+
+  void check(int code) const {
+    if (code == MOSQ_ERR_SUCCESS && !session_.refused) return;
+    if (code == MOSQ_ERR_KEEPALIVE) throw std::runtime_error("it does not answer");
+    throw std::runtime_error(session_.trouble.empty() ? mosquitto_strerror(code)
+                                                      : session_.trouble);
+  }
+
+  void refuse(std::string why) {
+    session_.trouble = std::move(why);
+    session_.refused = true;
+  }
+
+  int send(const Report& report, int* number = nullptr) {
+    return mosquitto_publish(handle(), number, report.topic.c_str(),
+                             static_cast<int>(report.text.size()), report.text.data(), report.qos,
+                             report.retained);
+  }
+
+  // The session is clean, so the broker keeps no order for a robot that is away.
+  void connect() {
+    static const int kStarted = mosquitto_lib_init();
+    check(kStarted);
+    std::string name = prefix_.substr(0, prefix_.size() - 1);
+    std::ranges::replace(name, '/', '-');  // Mosquitto's patterns of access allow no slash.
+    session_.handle.reset(mosquitto_new(name.c_str(), true, this), mosquitto_destroy);
+    check(mosquitto_int_option(handle(), MOSQ_OPT_TCP_NODELAY, 1));
+    listen();
+    if (settings_.tls) secure();
+    check(mosquitto_username_pw_set(handle(), unless_empty(settings_.username),
+                                    unless_empty(settings_.password)));
+    const Report will = connection(Connection::kBroken);
+    check(mosquitto_will_set(handle(), will.topic.c_str(), static_cast<int>(will.text.size()),
+                             will.text.data(), will.qos, will.retained));
+    check(mosquitto_connect(handle(), settings_.host.c_str(), settings_.port, kKeepAliveS));
+    // A child of the program would keep the connection open after the robot's death.
+    fcntl(mosquitto_socket(handle()), F_SETFD, FD_CLOEXEC);
+  }
+
+  void secure() {
+    const auto ask_no_passphrase = [](char*, int, int, void*) { return 0; };
+    check(mosquitto_tls_set(handle(), unless_empty(settings_.ca_file),
+                            settings_.ca_file.empty() ? "/etc/ssl/certs" : nullptr,
+                            unless_empty(settings_.certificate_file),
+                            unless_empty(settings_.key_file), ask_no_passphrase));
+  }
+
+  void listen() {
+    mosquitto_log_callback_set(handle(), [](mosquitto*, void* line, int level, const char* text) {
+      std::string& trouble = of(line).session_.trouble;
+      if (level == MOSQ_LOG_ERR && trouble.empty()) trouble = text;
+    });
+    mosquitto_connect_callback_set(
+        handle(), [](mosquitto*, void* line, int code) { of(line).on_connected(code); });
+    mosquitto_subscribe_callback_set(
+        handle(), [](mosquitto*, void* line, int, int count, const int* granted) {
+          of(line).on_subscribed(std::span(granted, count));
+        });
+    mosquitto_message_callback_set(handle(),
+                                   [](mosquitto*, void* line, const mosquitto_message* message) {
+                                     of(line).on_message(*message);
+                                   });
+    mosquitto_publish_callback_set(handle(), [](mosquitto*, void* line, int number) {
+      of(line).session_.ended |= number == of(line).session_.goodbye;
+    });
+  }
+
+  void on_connected(int code) {
+    if (code != 0) return refuse(mosquitto_connack_string(code));
+    std::string orders = prefix_ + "order";
+    std::string actions = prefix_ + "instantActions";
+    const std::array topics{orders.data(), actions.data()};
+    mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 0, 0, nullptr);
+  }
+
+  // Only now is it online, or the fleet manager's first order could be lost.
+  void on_subscribed(std::span<const int> granted) {
+    if (std::ranges::count(granted, 0) != 2) return refuse("it lets the robot read no orders");
+    session_.subscribed = true;
+    send(connection(Connection::kOnline));
+    take_outbox();  // What waited is out of date.
+    tell([](const Client& client) { client.on_subscribed(); });
+  }
+
+  void on_message(const mosquitto_message& message) {
+    const std::string_view topic = message.topic;
+    if (!topic.starts_with(prefix_)) return;
+    const std::string_view text(static_cast<const char*>(message.payload), message.payloadlen);
+    tell([&](const Client& client) {
+      client.on_message(topic.substr(prefix_.size()), text, message.retain);
+    });
+  }
+
+  void serve() {
+    const Instant began = io::system_clock().now();
+    while (!session_.ended) {
+      if (!session_.subscribed && closing_) return;
+      if (!session_.subscribed && io::system_clock().now() - began > kHandshakeWithin) {
+        check(MOSQ_ERR_KEEPALIVE);
+      }
+      // The library would queue without end for a broker that does not read.
+      if (session_.subscribed && !mosquitto_want_write(handle())) flush();
+      const short events = mosquitto_want_write(handle()) ? POLLIN | POLLOUT : POLLIN;
+      const short happened = wait(mosquitto_socket(handle()), events | POLLRDHUP);
+      check(mosquitto_loop_read(handle(), 1));
+      check(mosquitto_loop_write(handle(), 1));
+      check(mosquitto_loop_misc(handle()));
+      // In a TLS handshake, the library does not notice.
+      int unread = 0;
+      ioctl(mosquitto_socket(handle()), FIONREAD, &unread);
+      if ((happened & POLLRDHUP) != 0 && unread == 0) check(MOSQ_ERR_CONN_LOST);
+    }
+    mosquitto_disconnect(handle());
+  }
+
+  void flush() {
+    const bool is_last = closing_;
+    for (const auto& [topic, report] : take_outbox()) check(send(report));
+    if (is_last && session_.goodbye == 0) {
+      check(send(connection(Connection::kOffline), &session_.goodbye));
+    }
+  }
+
+  std::map<std::string, Report> take_outbox() {
+    const std::lock_guard lock(outbox_mutex_);
+    return std::exchange(outbox_, {});
+  }
+
+  short wait(int socket, int events) {
+    std::array<pollfd, 2> both{{{bell_.number(), POLLIN}, {socket, static_cast<short>(events)}}};
+    poll(both.data(), both.size(), kPauseMs);
+    eventfd_t rings = 0;
+    eventfd_read(bell_.number(), &rings);
+    return both[1].revents;
+  }
+
+  const BrokerSettings settings_;
+  const std::string prefix_;
+  std::mutex client_mutex_;
+  std::optional<Client> client_;
+  std::mutex outbox_mutex_;
+  std::map<std::string, Report> outbox_;
+  io::Descriptor bell_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::atomic<bool> closing_ = false;
+  std::promise<void> ended_;
+  std::future<void> has_ended_ = ended_.get_future();
+  Session session_;  // Only the thread touches it.
+};
+
+bool Broker::is_built() { return true; }
+
+Broker::Broker(const Settings& settings, Client client)
+    : line_(std::make_shared<Line>(settings, std::move(client))) {
+  std::thread(&Line::run, line_).detach();
+}
+
+Broker::~Broker() { line_->close(); }
+
+void Broker::publish(Report report) { line_->publish(std::move(report)); }
+
+}  // namespace leash::vda5050
+
+#else
+
+// The config is refused, so none is ever made.
+namespace leash::vda5050 {
+bool Broker::is_built() { return false; }
+Broker::Broker(const Settings&, Client) {}
+Broker::~Broker() = default;
+void Broker::publish(Report) {}
+}  // namespace leash::vda5050
+
+#endif

@@ -1,0 +1,55 @@
+// What a vehicle knows of its robot, and all that it can do to it.
+#pragma once
+
+#include <leash/task_status.h>
+
+#include <optional>
+#include <string>
+
+#include "vda5050/messages.h"
+
+namespace leash::vda5050 {
+
+struct Pose {
+  Instant seen;
+  double x = 0;
+  double y = 0;
+  double theta = 0;
+  std::optional<std::pair<double, double>> velocity;  // m/s and rad/s.
+};
+
+struct Battery {
+  double percent = 0;
+  bool charging = false;
+};
+
+struct Facts {
+  Instant now;
+  std::optional<Pose> last_pose;
+  std::optional<Instant> rested_at;  // Its last tick, unless it may be moving.
+  std::optional<Problem> halt;       // What else keeps it from driving.
+  std::optional<Battery> battery;
+
+  // Null unless it is recent.
+  [[nodiscard]] const Pose* pose() const {
+    return last_pose && now - last_pose->seen <= 2s ? &*last_pose : nullptr;
+  }
+};
+
+class Robot {
+ public:
+  virtual ~Robot() = default;
+
+  // As Tasks::follow().
+  virtual TaskId follow(TaskId after, std::string name, std::string instruction) = 0;
+  virtual void finish(TaskId task) = 0;
+  virtual void cancel(TaskId task) = 0;
+  virtual TaskStatus status(TaskId task) = 0;
+  virtual bool has_tasks() = 0;
+  // These two touch only the fleet manager's own restraints.
+  virtual void set_pause(bool paused) = 0;
+  virtual void set_limit(const Edge& edge) = 0;
+  virtual void warn(const std::string& sentence) = 0;
+};
+
+}  // namespace leash::vda5050

@@ -1,0 +1,64 @@
+// A robot as a VDA 5050 fleet manager sees it. It has no clock, socket or thread.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "vda5050/route.h"
+
+namespace leash::vda5050 {
+
+inline constexpr std::string_view kInstantActions[] = {"startPause", "stopPause", "cancelOrder",
+                                                       "stateRequest", "factsheetRequest"};
+inline constexpr Duration kLeastStateGap = 100ms;
+
+class Vehicle {
+ public:
+  struct Due {
+    bool state = false;
+    bool factsheet = false;
+  };
+
+  // `paused` is as the last boot left it.
+  Vehicle(const Settings& settings, Robot& robot, bool paused)
+      : settings_(settings), robot_(robot), route_(settings, robot), paused_(paused) {}
+
+  // `topic` is the last level. `retained` messages were sent at some time before the connection.
+  void on_message(const Facts& facts, std::string_view topic, std::string_view text, bool retained);
+  void on_connected() { due_ = {true, true}; }
+  // Call it after each of those, after each new pose, and ten times a second. It says what to
+  // publish now.
+  Due step(const Facts& facts);
+
+  [[nodiscard]] const Route& route() const { return route_; }
+  [[nodiscard]] bool is_paused() const { return paused_; }
+  // The robot's own software has given it work.
+  [[nodiscard]] bool is_manual() const { return robot_.has_tasks() && !route_.is_active(); }
+  [[nodiscard]] const std::deque<ActionState>& instant_actions() const { return instant_; }
+  [[nodiscard]] std::vector<Problem> problems(const Facts& facts) const;
+
+ private:
+  void on_order(const Facts& facts, std::string_view text, bool retained);
+  void on_instant_action(Instant now, const Action& action, bool retained);
+  Progress perform(Instant now, const Action& action);
+  void end_running(std::string_view type, Progress progress, const std::string& result = {});
+  void refuse(const Action& action, std::string type, std::string why);
+  void refuse(Problem problem);
+
+  const Settings& settings_;
+  Robot& robot_;
+  Route route_;
+  bool paused_;
+  std::deque<ActionState> instant_;
+  std::deque<Problem> refusals_;  // Until an order is accepted.
+  std::deque<std::string> past_orders_;
+  std::deque<std::string> past_actions_;
+  Instant stops_from_;  // The last pause or cancellation.
+  Due due_;
+  std::tuple<bool, bool, std::vector<Problem>> told_;
+  std::optional<Instant> told_at_;
+};
+
+}  // namespace leash::vda5050

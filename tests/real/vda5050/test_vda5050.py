@@ -1,0 +1,150 @@
+"""Robots under the master controller of vda-5050-lib, which also checks each of their messages."""
+import signal
+import socket
+
+import pytest
+
+from rig import Kserve, free_port, isolate, now, slow, steady, wait_for
+from rig.ros import RosRobot
+from rig.vda5050 import PATIENCE_S, FleetManager, certify, line
+
+
+def start(site, version="2.1.0"):
+    """The model drives straight on for ever, so only the end of a task stops the robot."""
+    site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
+    manager = FleetManager(site, version=version)
+    robot = site.robot(task="", rest=manager.table())
+    manager.locates()
+    return manager, robot
+
+
+def stands(robot):
+    start = now()
+    assert wait_for(lambda: len(robot.ticks(start)) > 50, PATIENCE_S)
+    return robot.metres(start) == 0
+
+
+@pytest.mark.parametrize("version", ["2.0.0", "2.1.0"])
+def test_an_order_and_its_update_are_driven_within_each_edges_speed(site, version):
+    manager, robot = start(site, version)
+    assert manager.hears("factsheet")["physicalParameters"]["speedMax"] == 1
+    robot.do("robot.set_battery(61.5, charging=True)")
+    manager.state(lambda state: state["batteryState"] == {"batteryCharge": 61.5, "charging": True})
+    order = line("a", [0, 2, 3, 9], base=2)
+    order["edges"][1]["maxSpeed"] = 0.3
+    assert manager.assign(order)() == "base done"
+    manager.state(lambda state: not state["driving"])
+    assert stands(robot) and 2.5 <= robot.do("x") < 3.5
+
+    update = line("a", [3, 5], update=1, first=2)
+    update["nodes"][1]["actions"] = [{"actionType": "pick", "actionId": "p", "blockingType": "HARD",
+                                      "actionParameters": [{"key": "loadType", "value": "{é}"}]}]
+    outcome = manager.assign(update)
+    manager.state(lambda state: "RUNNING" in str(state["actionStates"]))
+    assert robot.do("robot.tasks()[0].instruction") == "pick up the {é}"
+    robot.do("robot.finish_task(robot.find_task('a/p'))")
+    assert outcome() == "done"
+    assert 0 < max(v for _, v, _, x, *_ in robot.ticks() if 2 <= x <= 3) <= 0.3
+    assert max(v for _, v, _, x, *_ in robot.ticks() if x > 3) > 0.3
+
+    assert manager.assign(line("b", [50, 60]))() == "noRouteError"
+    assert manager.assign(line("c", [5, 6]) | {"zoneSetId": "z"})() == "orderError"
+    assert manager.act("startCharging") == "FAILED"
+    manager.publish("order", {"orderId": "x" * 3_000_000})
+    manager.sees_error("validationError")
+    assert robot.exit() == 0
+    manager.hears("connection", lambda said: said["connectionState"] == "OFFLINE")
+    assert 'for task "a/n3"' in site.leash("log", "show", robot.log).stdout
+
+
+def test_a_pause_is_the_managers_alone_and_outlasts_a_crash(site):
+    manager, robot = start(site)
+    outcome = manager.assign(line("a", [0, 900]))
+    robot.drives()
+    assert manager.act("startPause") == "FINISHED"
+    robot.do("robot.set_hold(True); robot.set_hold(False)")
+    assert stands(robot)
+    robot.do("robot.set_hold(True)")
+    assert manager.act("stopPause") == "FINISHED"
+    assert not manager.sees_error("held")["paused"] and stands(robot)
+    robot.do("robot.set_hold(False)")
+    robot.drives()
+    assert manager.act("cancelOrder") == "FINISHED"
+    assert stands(robot) and outcome() == "cancelled"
+
+    order = line("b", [robot.do("x"), 900])
+    order["nodes"][0]["nodePosition"]["allowedDeviationXY"] = 100
+    order["edges"][0]["maxSpeed"] = 0.3
+    manager.publish("order", order, retain=True)
+    robot.drives()
+    manager.publish("instantActions", {"actions": [
+        {"actionType": "stopPause", "actionId": "old", "blockingType": "HARD"}]}, retain=True)
+    assert manager.act("startPause") == "FINISHED"
+    assert wait_for(lambda: "fleet_pause" in (robot.log / "restraints.json").read_text(), 30)
+    robot.kill()
+    manager.hears("connection", lambda said: said["connectionState"] == "CONNECTIONBROKEN")
+    robot.start(task="")
+    manager.sees_error("orderError")
+    state = manager.sees_error("instantActionError")
+    assert state["paused"] and state["orderId"] == ""
+    assert robot.do("robot.restraints()") == ["a hold from the fleet manager"]
+    manager.locates()
+    manager.assign(line("c", [0, 900]))
+    manager.state(lambda state: state["orderId"] == "c")
+    assert stands(robot)
+    assert manager.act("stopPause") == "FINISHED"
+    robot.drives()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_with_no_broker_it_drives_the_base_and_no_further(site, fault):
+    manager, robot = start(site)
+    robot.do("robot.set_hold(True)")
+    manager.assign(line("a", [0, 1, 2, 9], base=2))
+    manager.state(lambda state: state["orderId"] == "a")
+    manager.broker.send_signal(fault)
+    robot.do("robot.set_hold(False)")
+    assert wait_for(lambda: len(robot.events("end")) == 2 and robot.do("v") == 0, PATIENCE_S)
+    assert stands(robot) and 1.5 <= robot.do("x") < 2.5
+    manager.broker.kill()
+    manager.broker.wait()
+    manager.hears("master", "online".__ne__)
+    manager.start_broker()
+    manager.state(lambda state: state["lastNodeId"] == "n2")
+    manager.hears("master", "online".__eq__)
+    assert manager.assign(line("a", [2, 3.5], update=1, first=2))() == "done"
+    manager.broker.send_signal(fault)
+    assert robot.exit() == 0
+
+
+def test_a_robot_that_cannot_connect_says_why_and_still_works(site):
+    site.server(Kserve(slow(0.03, steady(0.8))).url)
+    manager = FleetManager(site)
+    certify(site, "stranger", signed=False)
+    with socket.create_server(("127.0.0.1", free_port())) as mute:
+        waiting = site.robot(rest=manager.table(broker=f"mqtts://127.0.0.1:{mute.getsockname()[1]}"))
+        for keys, why in [({"ca_file": "stranger.crt"}, "verify failed"),
+                          ({"broker": f"mqtts://localhost:{manager.port}"}, "host name"),
+                          ({"username": "other"}, "not authorised"),
+                          ({"broker": f"mqtts://127.0.0.1:{free_port()}"}, "refused")]:
+            robot = site.robot(task="", rest=manager.table(serial_number="robot-1", **keys))
+            assert wait_for(lambda: why in robot.said(), PATIENCE_S), robot.said()
+            assert robot.exit() == 0
+        assert waiting.drives().exit() == 0
+    assert not manager.heard("connection")
+
+
+def test_a_ros_robot_is_a_vehicle_too(make_site):
+    isolate()
+    site = make_site()
+    manager = FleetManager(site, "ros")
+    robot = RosRobot(site, fast=True, rest=manager.table())
+    robot.base.do("set", "travels", 1)
+    robot.stop_node()
+    robot.node().do("pub", "/battery_state", "battery", 1, 0, 1, 0).repeat("/battery_state", 5, 0.5)
+    manager.state(lambda state: state["batteryState"] == {"batteryCharge": 50, "charging": True})
+    manager.state(lambda state: state.get("agvPosition", {}).get("x") == 0)
+    assert manager.assign(line("a", [0, 1, 1.5]))() == "done"
+    assert robot.rests() and robot.metres() > 0 and 1 <= manager.state()["agvPosition"]["x"] < 2
+    robot.stop()
+    manager.hears("connection", lambda said: said["connectionState"] == "OFFLINE")

@@ -1,0 +1,1 @@
+leash_test(vda5050 leash_robot_host)

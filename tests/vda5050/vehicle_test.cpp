@@ -1,0 +1,361 @@
+#include <gmock/gmock.h>
+
+#include "vda5050/floor.h"
+
+namespace leash::vda5050 {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+std::string column(const Json& list, const char* key) {
+  std::string words;
+  for (const Json& one : list) words += (words.empty() ? "" : " ") + one[key].get<std::string>();
+  return words;
+}
+
+struct VehicleTest : testing::Test, Floor {
+  std::string nodes() { return column(state["nodeStates"], "nodeId"); }
+  std::string errors() { return column(state["errors"], "errorType"); }
+  std::string actions() { return column(state["actionStates"], "actionStatus"); }
+  void say_done() { tasks.finish(tasks.head().task->id, "the model said that it was done"); }
+  void wait_for(Duration time) {
+    for (auto left = time / 100ms; left > 0; --left) wait();
+  }
+};
+
+TEST_F(VehicleTest, DrivesTheBaseWithNoStopAndNeverTheHorizon) {
+  send(line("a", 0, 0, 2, 3));
+  EXPECT_EQ(task(), "drive to n1 at x=10 y=0");
+  EXPECT_EQ(tasks.head().task->name, "a/n1");
+  EXPECT_EQ(state["lastNodeId"], "n0");
+  EXPECT_EQ(state["newBaseRequest"], false);
+  move_to(9.4);
+  EXPECT_EQ(nodes(), "n1 n2 n3");
+  move_to(9.6);
+  EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
+  EXPECT_EQ(tasks.head().cuts, 0);
+  EXPECT_EQ(state["newBaseRequest"], true);
+  move_to(20);
+  wait_for(5s);
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(state["lastNodeSequenceId"], 4);
+  EXPECT_EQ(state["edgeStates"], R"([{"edgeId": "e3", "sequenceId": 5, "released": false}])"_json);
+}
+
+TEST_F(VehicleTest, AnUpdateReplacesTheHorizonAndKeepsTheBase) {
+  send(line("a", 0, 0, 1, 5));
+  send(line("a", 1, 1, 2, 2));
+  EXPECT_EQ(nodes(), "n1 n2");
+  EXPECT_EQ(ids, 1);
+  move_to(10);
+  move_to(20);
+  EXPECT_EQ(nodes(), "");
+  send(line("a", 7, 2, 3, 3));
+  EXPECT_EQ(task(), "drive to n3 at x=30 y=0");
+  EXPECT_EQ(state["orderUpdateId"], 7);
+}
+
+TEST_F(VehicleTest, RefusalsChangeNothingAndStandUntilAnOrderIsAccepted) {
+  send(line("a", 2, 0, 1, 2));
+  send(line("a", 2, 0, 2, 2));  // A repeat, by its numbers.
+  EXPECT_EQ(errors(), "");
+  send(line("a", 1, 1, 2, 2));
+  send(line("a", 3, 0, 2, 2));
+  send(line("a", 4, 2, 3, 3));
+  send(line("b", 0, 0, 1, 1));
+  EXPECT_EQ(errors(), "orderUpdateError orderUpdateError orderUpdateError orderError");
+  EXPECT_EQ(column(state["errors"][3]["errorReferences"], "referenceValue"), "b 0 order");
+  move_to(10);
+  EXPECT_EQ(task(), "");
+  send(line("a", 3, 1, 2, 2));
+  EXPECT_EQ(errors(), "");
+}
+
+TEST_F(VehicleTest, AnOrderMustBeginWhereTheRobotIsKnownToBe) {
+  move_to(3);
+  Json order = line("a", 0, 0, 1, 1);
+  send(order);
+  EXPECT_EQ(errors(), "noRouteError");
+  order["nodes"][0]["nodePosition"]["allowedDeviationXY"] = 4;
+  sees = false;
+  wait_for(3s);
+  send(order);
+  EXPECT_EQ(errors(), "noRouteError noRouteError positionUnknown");
+  EXPECT_EQ(state["agvPosition"]["positionInitialized"], false);
+  sees = true;
+  wait();
+  send(order);
+  EXPECT_NE(task(), "");
+}
+
+TEST_F(VehicleTest, ARobotThatWasMovedFromTheEndOfItsBaseTakesNoUpdate) {
+  send(line("a", 0, 0, 0, 1));
+  move_to(-5);
+  send(line("a", 1, 0, 1, 1));
+  EXPECT_EQ(errors(), "noRouteError");
+  move_to(-0.7);  // As after braking.
+  send(line("a", 1, 0, 1, 1));
+  EXPECT_NE(task(), "");
+}
+
+TEST_F(VehicleTest, ACancellationEndsOnlyAtRestAndNoLateMessageUndoesIt) {
+  Json order = line("a", 0, 0, 0, 2);
+  order["nodes"][2]["actions"] += pick("p");
+  send(order);
+  rests = false;
+  send(instant("cancelOrder", "c"));
+  EXPECT_EQ(actions(), "WAITING RUNNING");
+  EXPECT_EQ(nodes(), "n1 n2");
+  send(line("b", 0, 0, 1, 1));
+  rests = true;
+  send(line("a", 1, 0, 1, 1));
+  EXPECT_EQ(actions(), "FAILED FINISHED");
+  send(line("a", 2, 0, 1, 1));
+  send(order);
+  send(instant("cancelOrder", "d"));
+  EXPECT_EQ(errors(), "orderError orderUpdateError orderUpdateError noOrderToCancel");
+  EXPECT_EQ(ids, 0);
+  EXPECT_EQ(state["orderId"], "a");
+
+  send(line("b", 0, 0, 1, 1));
+  send(instant("cancelOrder", "c"));
+  EXPECT_NE(task(), "");
+  send(instant("cancelOrder", "e"));
+  send(line("a", 3, 0, 1, 1));
+  EXPECT_EQ(task(), "");
+}
+
+TEST_F(VehicleTest, OnlyANewStopPauseEndsAPause) {
+  rests = false;
+  send(instant("startPause", "1"));
+  EXPECT_EQ(actions(), "RUNNING");
+  send(instant("stopPause", "2"));
+  EXPECT_FALSE(paused);
+  rests = true;
+  send(instant("startPause", "3"), true);
+  EXPECT_EQ(actions(), "FAILED FINISHED FINISHED");
+  send(instant("stopPause", "2"));
+  send(line("a", 0, 0, 1, 1));
+  send(instant("stopPause", "2"));
+  send(instant("stopPause", "4"), true);
+  EXPECT_TRUE(paused);
+  EXPECT_EQ(state["paused"], true);
+  send(instant("stopPause", "4"));
+  EXPECT_FALSE(paused);
+  send(instant("startPause", "3"));
+  EXPECT_TRUE(paused);
+}
+
+TEST_F(VehicleTest, ARetainedOrderIsNotDriven) {
+  send(line("a", 0, 0, 1, 1), true);
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(errors(), "orderError");
+  send(line("a", 0, 0, 1, 1));
+  send(line("a", 0, 0, 1, 1), true);  // As at each new connection.
+  hear("order", "");
+  EXPECT_EQ(errors(), "");
+}
+
+TEST_F(VehicleTest, AnEdgesLimitBeginsBeforeTheEdgeAndEndsAfterIt) {
+  Json order = line("a", 0, 0, 3, 4);
+  order["edges"][0]["maxSpeed"] = 0.8;
+  order["edges"][1]["maxSpeed"] = 0.2;
+  order["edges"][3]["maxSpeed"] = 0.1;
+  send(order);
+  EXPECT_EQ(limit_when_given, 0.8);
+  for (const auto& [x, m_s] :
+       {std::pair(8.9, 0.8), {9.1, 0.2}, {9.6, 0.2}, {19.6, 0.2}, {20.4, 0.2}}) {
+    move_to(x);
+    EXPECT_EQ(limit, m_s) << x;
+  }
+  for (const double x : {20.6, 29.4, 30.0}) {
+    move_to(x);
+    EXPECT_FALSE(limit) << x;
+  }
+}
+
+TEST_F(VehicleTest, WithNoPositionItHeedsEachEdgeThatItMayHaveReached) {
+  Json order = line("a", 0, 0, 2, 2);
+  order["edges"][1]["maxSpeed"] = 0.2;
+  send(order);
+  sees = false;
+  wait_for(9100ms);
+  EXPECT_EQ(limit, 0.2);
+  send(instant("cancelOrder", "c"));
+  EXPECT_FALSE(limit);
+}
+
+TEST_F(VehicleTest, AModelsDoneFarFromTheNodeTraversesNothing) {
+  send(line("a", 0, 0, 3, 3));
+  move_to(9.45);
+  say_done();
+  wait_for(300ms);
+  move_to(9.55);
+  wait_for(2s);
+  EXPECT_EQ(errors(), "");
+  say_done();
+  wait_for(2s);
+  EXPECT_EQ(errors(), "orderStuck");
+  EXPECT_EQ(state["errors"][0]["errorLevel"], "FATAL");
+  move_to(20);
+  EXPECT_EQ(nodes(), "n2 n3");
+  EXPECT_EQ(task(), "");
+  send(instant("cancelOrder", "c"));
+  send(line("b", 0, 2, 3, 3));
+  EXPECT_NE(task(), "");
+}
+
+TEST_F(VehicleTest, ANodesActionsAreTasksInTheirOrder) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["nodes"][1]["actions"] = {pick("p", "{height} {0} %s"), pick("q", 12345678901234567890ULL)};
+  send(order);
+  Json update = line("a", 1, 1, 2, 2);
+  update["nodes"][0]["actions"] = {pick("q"), pick("r")};
+  send(update);
+  EXPECT_EQ(actions(), "WAITING WAITING WAITING");
+  move_to(10);
+  EXPECT_EQ(tasks.head().cuts, 1);
+  EXPECT_EQ(actions(), "RUNNING WAITING WAITING");
+  for (const std::string load : {"{height} {0} %s", "12345678901234567890", "box"}) {
+    EXPECT_EQ(task(), "pick up the " + load + " at 1.0 m");
+    say_done();
+    wait();
+  }
+  EXPECT_EQ(actions(), "FINISHED FINISHED FINISHED");
+  EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
+}
+
+TEST_F(VehicleTest, NoStepOutlivesAParkByTheRobotsSoftware) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["nodes"][0]["actions"] += pick("p");
+  send(order);
+  say_done();
+  ASSERT_TRUE(tasks.replace({TaskId{100}}));  // Before the vehicle has heard of the end.
+  wait();
+  EXPECT_EQ(task(), "");
+  wait();
+  EXPECT_EQ(errors(), "orderStuck");
+}
+
+TEST_F(VehicleTest, TheRobotsOwnTasksComeFirst) {
+  ASSERT_TRUE(tasks.replace({TaskId{100}, "charge"}));
+  send(line("a", 0, 0, 1, 1));
+  EXPECT_EQ(state["operatingMode"], "MANUAL");
+  EXPECT_EQ(errors(), "orderError");
+  say_done();
+  send(line("a", 0, 0, 2, 2));
+  ASSERT_TRUE(tasks.insert({TaskId{101}, "see to a spill"}));
+  ASSERT_TRUE(tasks.queue({TaskId{102}, "charge"}));
+  move_to(10);
+  EXPECT_EQ(nodes(), "n1 n2");
+  say_done();
+  wait();
+  EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
+}
+
+TEST_F(VehicleTest, StateLeavesEachSecondAndAtEachChange) {
+  int states = 0;
+  for (int i = 0; i < 30; ++i, states += due.state ? 1 : 0) wait();
+  EXPECT_EQ(states, 3);
+  facts.halt = {"camera_silent", "\xff"};
+  move_to(0, 7);
+  EXPECT_EQ(errors(), "camera_silent");
+  EXPECT_NEAR(state["agvPosition"]["theta"], 0.717, 0.001);
+  EXPECT_EQ(state["headerId"], 4);
+  EXPECT_EQ(state["timestamp"], "1970-01-01T00:00:00.00Z");
+  send(instant("factsheetRequest", "f"));
+  EXPECT_TRUE(due.factsheet);
+  send(instant("initPosition", "i"));
+  EXPECT_EQ(actions(), "FINISHED FAILED");
+}
+
+Json changed(const std::string& pointer, const Json& value) {
+  Json order = line("a", 0, 0, 1, 2);
+  order[Json::json_pointer(pointer)] = value;
+  return order;
+}
+
+TEST(Orders, WhatIsMalformedOrUnsupportedIsRefusedByItsField) {
+  const Settings settings = settings_from(kTable).value();
+  const auto expect = [&](const char* type, const char* pointer, const Json& value,
+                          const char* field) {
+    const auto order = read_order(changed(pointer, value).dump(), settings);
+    ASSERT_FALSE(order) << pointer;
+    EXPECT_EQ(order.error().type, type) << pointer;
+    EXPECT_THAT(order.error().references.at("field"), testing::EndsWith(field));
+  };
+  const auto malformed = std::bind_front(expect, "validationError");
+  const auto unsupported = std::bind_front(expect, "orderError");
+  malformed("/serialNumber", "other", "serialNumber");
+  malformed("/version", "3.0.0", "version");
+  malformed("/orderUpdateId", 0.5, "orderUpdateId");
+  malformed("/orderId", std::string(201, 'a'), "orderId");
+  malformed("/nodes", Json::array(), "edges");
+  malformed("/nodes/0/released", false, "nodes[0].released");
+  malformed("/nodes/1/nodePosition/x", "10", "nodePosition.x");
+  malformed("/nodes/2/released", true, "edges[1].released");
+  malformed("/nodes/1/actions", Json{pick("p"), pick("p")}, "actionId");
+  malformed("/edges/0/endNodeId", "n2", "endNodeId");
+  malformed("/edges/0/sequenceId", 3, "sequenceId");
+  unsupported("/zoneSetId", "z", "zoneSetId");
+  unsupported("/nodes/1/nodePosition", nullptr, "nodePosition");
+  unsupported("/nodes/1/nodePosition/theta", 1, "theta");
+  unsupported("/nodes/2/nodePosition/mapId", "roof", "mapId");
+  unsupported("/nodes/1/actions/0", action("drop", "d"), "actionType");
+  unsupported("/nodes/1/actions/0", action("pick", "p"), "actions[0]");
+  unsupported("/nodes/1/actions/0", pick("p", "box\nthen leave"), "actions[0]");
+  unsupported("/nodes/1/actions/0", pick("p", std::string(5000, 'x')), "actions[0]");
+  unsupported("/edges/0/actions/0", pick("p"), "edges[0].actions");
+  unsupported("/edges/1/trajectory", Json::object(), "trajectory");
+  unsupported("/edges/0/maxspeed", 0.1, "maxspeed");
+  unsupported("/edges/0/maxSpeed", 0, "maxSpeed");
+  unsupported("/edges/0/maxHeight", 1.1, "maxHeight");
+  unsupported("/edges/0/maxRotationSpeed", 0.1, "maxRotationSpeed");
+  unsupported("/edges/0/rotationAllowed", false, "rotationAllowed");
+  EXPECT_TRUE(read_order(changed("/edges/0/maxHeight", 2).dump(), settings));
+  EXPECT_TRUE(read_order(changed("/edges/0/trajectory", nullptr).dump(), settings));
+  EXPECT_TRUE(read_order(line("a", 0, 0, 999, 999).dump(), settings));
+  EXPECT_FALSE(read_order(line("a", 0, 0, 1, 1000).dump(), settings));
+  EXPECT_FALSE(read_order(std::string(100'000, '[') + std::string(100'000, ']'), settings));
+}
+
+TEST(Orders, ThetaIsAwaitedOrIgnoredAsTheConfigSays) {
+  const Json order = changed("/nodes/1/nodePosition/theta", 3.1);
+  Floor turning(R"(instruction_with_theta = "stand at {x:.1f}, facing {theta}")");
+  Floor ignoring(R"(ignore = ["theta"])");
+  for (Floor* floor : {&turning, &ignoring}) {
+    floor->send(order);
+    floor->move_to(10);
+  }
+  EXPECT_EQ(ignoring.state["lastNodeId"], "n1");
+  EXPECT_EQ(turning.task(), "stand at 10.0, facing 3.1");
+  turning.move_to(10, -3.1);
+  EXPECT_EQ(turning.state["lastNodeId"], "n1");
+}
+
+TEST(Config, EachMistakeIsNamed) {
+  const auto with = [](const std::string& old, const std::string& text) {
+    std::string table = kTable;
+    return settings_from(table.replace(table.find(old), old.size(), text));
+  };
+  EXPECT_EQ(with("localhost", "[::1]:9")->broker.host, "::1");
+  EXPECT_EQ(with("mqtts", "mqtt")->broker.port, 1883);
+  for (const auto& [old, text, complaint] : std::vector<std::array<std::string, 3>>{
+           {"mqtts://", "", "mqtts://HOST"},
+           {"localhost", "localhost:70000", "mqtts://HOST"},
+           {"localhost", "me:secret@localhost", "mqtts://HOST"},
+           {"{node}", "{theta}", "needs {theta}"},
+           {"{node}", "{}", "needs {}"},
+           {"{node}", "{node:.1f}", "cannot be filled"},
+           {"{loadType}", "}", "cannot be filled"},
+           {"width_m = 0.5", "", "width_m"},
+           {"map_id", "serial_number = 'a/#'\nmap_id", "A-Z"},
+           {"map_id", "ca_file = 'none.pem'\nmap_id", "cannot read"}}) {
+    const Result<Settings> settings = with(old, text);
+    EXPECT_THAT(settings ? "" : settings.error().message, HasSubstr(complaint)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace leash::vda5050
