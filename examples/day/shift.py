@@ -1,7 +1,7 @@
 """A small day in a warehouse, on a cluster of real processes. See docs/tasks.md.
 
-The control room acts only by Leash's orders and by VDA 5050. It learns only from `leash status`, the
-vehicles' states and their logs. Each step waits for a fact, and never for a time.
+The control room acts only by Leash's orders and by VDA 5050. It learns only from `leash status`,
+the vehicles' states and their logs. Each step waits for a fact, and never for a time.
 """
 
 import argparse

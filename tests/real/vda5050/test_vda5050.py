@@ -122,7 +122,7 @@ def test_a_robot_that_cannot_connect_says_why_and_still_works(site):
     manager = FleetManager(site)
     certify(site, "stranger", signed=False)
     with socket.create_server(("127.0.0.1", free_port())) as mute:
-        waiting = site.robot(rest=manager.table(broker=f"mqtts://127.0.0.1:{mute.getsockname()[1]}"))
+        waiting = site.robot(rest=manager.table(broker="mqtts://%s:%d" % mute.getsockname()))
         for keys, why in [({"ca_file": "stranger.crt"}, "verify failed"),
                           ({"broker": f"mqtts://localhost:{manager.port}"}, "host name"),
                           ({"username": "other"}, "not authorised"),
