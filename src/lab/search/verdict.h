@@ -22,7 +22,7 @@ struct Verdict {
 };
 
 // Checks that the fleet drives again after its faults: one that stands still keeps every promise.
-Result<Verdict> judge_recovery(const Trial& trial, const std::filesystem::path& dir);
+Result<Verdict> judge_recovery(const Trial& drawn, const std::filesystem::path& dir);
 
 // Runs both files with this seed, in `dir` and `dir`/reference. While the variant falls short, it
 // tries further seeds, and fails only if the mean of six is three standard errors past its limit.
