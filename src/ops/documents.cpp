@@ -10,6 +10,7 @@
 #include "guard/refusal.h"
 #include "log/hindrance.h"
 #include "ops/orders.h"
+#include "ops/versions.h"
 
 namespace leash::ops {
 namespace {
@@ -242,6 +243,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
+  add_versions(fleet.states, status);
   status["pools"] = pools_json(fleet.pools);
   status["builds"] = builds_json(fleet);
   status["refusals"] = refusals_by_reason(refusals);

@@ -165,6 +165,49 @@ void add_models(Exposition& metrics, const relay::View& view) {
   metrics.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
 }
 
+void add_comparisons(Exposition& metrics, const RelayState& state) {
+  struct Series {
+    const char* name;
+    const char* help;
+    double unit = 1;
+  };
+  static constexpr std::array<Series, wire::VersionWork::Count_ARRAYSIZE> kWork{{
+      {"version_robot_seconds_total", "Time on tasks that the version drove, while free to move.",
+       1.0 / kTicksPerSecond},
+      {"version_meters_total", "Distance driven on them.", 1e-6},
+      {"version_tasks_done_total", "Those that were done."},
+      {"version_timed_tasks_total", "Those that were done, and that no other version drove."},
+      {"version_timed_task_seconds_total", "The time that the timed tasks took.",
+       1.0 / kTicksPerSecond},
+      {"version_halts_total", "Halts on tasks that the version drove."},
+      {"version_local_stops_total", "Local stops on them."},
+  }};
+  static constexpr std::array<Series, relay::ShadowView::kCounts> kShadow{{
+      {"shadow_calls_total", "Copies of frames that shadow servers took."},
+      {"shadow_late_total", "Those whose answers would have come too late."},
+      {"shadow_unusable_total", "Those that gave no plan which the robot could take."},
+      {"shadow_compared_total", "Those whose plans were compared with the live ones."},
+      {"shadow_speed_difference_total", "The sum of their mean differences in speed, in m/s."},
+      {"shadow_turn_difference_total", "The sum of their mean differences in turn rate, in rad/s."},
+      {"shadow_turns_total", "Those in which the live plan clearly turned."},
+      {"shadow_opposed_turns_total", "Those in which the shadow's clearly turned the other way."},
+  }};
+  const auto add = [&](const auto& all, const auto& counts, const Exposition::Labels& labels) {
+    for (int i = 0; const Series& series : all) {
+      metrics.add(std::string("relay_") + series.name, series.help,
+                  series.unit * static_cast<double>(counts[i++]), labels);
+    }
+  };
+  for (const VersionTotals& work : state.versions()) {
+    add(kWork, work.counts(), {{"model_version", as_text(work.version())}});
+  }
+  for (const ShadowTotals& pair : state.shadows()) {
+    add(kShadow, pair.counts(),
+        {{"model_version", as_text(pair.version())},
+         {"live_version", as_text(pair.live_version())}});
+  }
+}
+
 void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Finding>& findings) {
   for (const std::string_view level : kLevels) {
     metrics.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
@@ -275,6 +318,7 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
   add_robots(metrics, state);
   add_servers(metrics, state);
   add_models(metrics, snapshot.view);
+  add_comparisons(metrics, state);
   add_network(metrics, snapshot.network);
   return metrics.text();
 }

@@ -118,6 +118,18 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     wanted.set_model_version(version);
     wanted.set_slots(static_cast<float>(slots));
   }
+  for (const auto& [versions, sums] : snapshot.view.shadows) {
+    ShadowTotals& totals = *state.add_shadows();
+    totals.set_version(versions.first);
+    totals.set_live_version(versions.second);
+    totals.mutable_counts()->Add(sums.counts.begin(), sums.counts.end());
+  }
+  for (const relay::ShadowServerView& view : snapshot.view.shadow_servers) {
+    ShadowServer& server = *state.add_shadow_servers();
+    server.set_name(view.name);
+    server.set_version(view.model_version);
+    server.set_ready(view.ready);
+  }
   if (const wire::Site& site = snapshot.site; !site.name.empty()) {
     state.mutable_site()->set_name(site.name);
     state.mutable_site()->set_planned_slots(static_cast<float>(site.planned_slots));
@@ -152,7 +164,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     robot.set_halted_ms(known.halted_ms());
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
-  odometer_.see(state);
+  odometer_.see(snapshot.at, state);
   std::erase_if(unlent_at_,
                 [&](auto& entry) { return snapshot.at - entry.second > kLoanIsNewFor; });
   for (ServerState& server : *state.mutable_servers()) {

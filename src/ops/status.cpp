@@ -113,6 +113,42 @@ std::string models_text(const Json& models) {
   return text;
 }
 
+std::string fixed(const Json& value, int digits) {
+  return value.is_null() ? "-" : fmt::format("{:.{}f}", value.get<double>(), digits);
+}
+
+std::string versions_text(const Json& versions) {
+  if (versions.empty()) return "";
+  std::string text = row(
+      "Work under", {"robots", "time", "metres", "tasks", "an hour", "task, s", "halts", "stops"});
+  for (const Json& work : versions) {
+    text +=
+        row(work["version"], {work["robots"], rough_time(work["robot_s"]), fixed(work["metres"], 0),
+                              work["tasks_done"], fixed(work["tasks_per_robot_hour"], 1),
+                              fixed(work["mean_task_s"], 1), work["halts"], work["local_stops"]});
+  }
+  return text + '\n';
+}
+
+std::string shadows_text(const Json& shadows, const Json& servers) {
+  if (shadows.empty() && servers.empty()) return "";
+  std::string text =
+      row("Shadow", {"calls", "late", "unusable", "m/s off", "rad/s", "opposed"}, "against");
+  for (const Json& pair : shadows) {
+    text += row(pair["version"],
+                {pair["calls"], percent(pair["late_share"]), percent(pair["unusable_share"]),
+                 fixed(pair["speeds_apart_m_s"], 3), fixed(pair["turns_apart_rad_s"], 3),
+                 percent(pair["opposed_share"])},
+                text_of(pair["live_version"]));
+  }
+  for (const Json& server : servers) {
+    text += fmt::format(
+        "  {} {}\n", text_of(server["name"]),
+        server["ready"] == true ? "runs " + text_of(server["version"]) : "has no ready model");
+  }
+  return text + '\n';
+}
+
 std::string pools_text(const Json& pools) {
   if (std::ranges::all_of(pools, [](const Json& pool) { return pool["name"] == "(own)"; }))
     return "";
@@ -135,6 +171,8 @@ std::string to_text(const Json& status) {
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
       with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
       listed(status["refusals"]), relays_text(status), models_text(status["models"]));
+  text +=
+      versions_text(status["versions"]) + shadows_text(status["shadows"], status["shadow_servers"]);
   text += pools_text(status["pools"]) + row("Build", {"relays", "servers", "robots"});
   for (const Json& build : status["builds"]) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],

@@ -11,6 +11,7 @@
 #include "log/record.pb.h"
 #include "ops/lateness.h"
 #include "ops/orders.h"
+#include "ops/versions.h"
 
 namespace leash::ops {
 namespace {
@@ -113,6 +114,7 @@ class Judge {
     judge_sign_offs();
     judge_pool();
     judge_driving();
+    std::ranges::move(judge_versions(fleet_.states), std::back_inserter(findings_));
     if (findings_.empty()) add_no_failure();
     judge_radio();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);

@@ -1,6 +1,7 @@
 // A copy of a relay's state, for operators.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -98,6 +99,29 @@ struct Outcomes {
   std::uint64_t unanswered = 0;  // The server died or was cut off, or the answer was lost.
 };
 
+// How one shadow version's answers compare with those of one live version to the same frames.
+struct ShadowView {
+  enum Count : std::uint8_t {
+    kCalls,
+    kLate,
+    kUnusable,     // It failed, gave no answer, or gave one that the robot could not take.
+    kCompared,     // Both gave a plan.
+    kSpeedsApart,  // The sums, over those, of the mean difference in m/s
+    kTurnsApart,   // and in rad/s.
+    kTurns,        // The live plan clearly turned,
+    kOpposed,      // and the shadow's clearly turned the other way.
+    kCounts
+  };
+  std::array<double, kCounts> counts{};
+  Instant last;
+};
+
+struct ShadowServerView {
+  std::string name;
+  std::string model_version;
+  bool ready = false;
+};
+
 // A site steers with as few relays as its size needs. The next is a standby, which robots keep
 // warm. The rest have no robots or slots, and may have no links to servers.
 enum class Duty : std::uint8_t { kSteering, kStandby, kReserve };
@@ -127,6 +151,9 @@ struct View {
   bool short_of_slots = false;                  // Robots take turns.
   std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
   OrdersView orders;
+  std::vector<ShadowServerView> shadow_servers;  // They are not in `servers`.
+  std::map<std::pair<std::string, std::string>, ShadowView>
+      shadows;  // By theirs and the live version.
 };
 
 // One of the last things that happened to a robot at this relay.

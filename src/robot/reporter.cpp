@@ -16,6 +16,7 @@ constexpr std::size_t kNoteBytes = 600;
 // With the telemetry, they fit in the 2,048 bytes that a relay allows a heartbeat.
 constexpr std::size_t kTasksNamed = 10;
 constexpr std::size_t kTaskNameBytes = 80;
+constexpr std::size_t kRoomForVersionsUnder = 1200;
 
 // Of a Heartbeat or a Progress.
 void fill_progress(Instant now, const Pilot& pilot, auto& message) {
@@ -132,6 +133,7 @@ void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
   if (now >= next_telemetry_) {
     next_telemetry_ = now + kTelemetryPeriod;
     fill_telemetry(*beat.mutable_telemetry());
+    if (beat.ByteSizeLong() < kRoomForVersionsUnder) tally.versions.fill(*beat.mutable_telemetry());
   }
 }
 

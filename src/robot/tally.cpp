@@ -27,12 +27,15 @@ void Tally::begin_instruction() {
   since_metre_m_ = {};
   waited = stood_;
   timesheet.start_afresh();
+  versions.begin_task();
 }
 
 void Tally::on_hindrance(Reason own, Reason relays) {
   const Reason halt = own == Hindrance::HELD ? Hindrance::NONE : own;
   const bool ordered = halt == Hindrance::LOCAL_STOP || halt == Hindrance::ZERO_SPEED_LIMIT;
+  if (halt == Hindrance::LOCAL_STOP && halt != halt_) versions.add(wire::VersionWork::LOCAL_STOPS);
   if (std::exchange(halt_, halt) != halt && halt != Hindrance::NONE && !ordered) {
+    versions.add(wire::VersionWork::HALTS);
     if (std::exchange(last_fault_, halt) == halt) recurring_halt = halt;
     if (halt == Hindrance::BASE_ASTRAY) {
       recurring_halt = halt;  // This halt ends by itself, which shows nothing.
@@ -105,6 +108,7 @@ void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
     return;
   }
   unplanned += time;
+  versions.add_tick();
   const Duration wait = time * std::min(report.speed_limit_um_s, kSlowLimitUmS) / kSlowLimitUmS;
   waited += wait;
   stood_ += wait;
@@ -112,8 +116,10 @@ void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
 
 void Tally::advance(Velocity velocity) {
   stood_ = {};
-  (last_fault_ == Hindrance::BASE_ASTRAY ? unproven_um_ : driven_um) +=
-      static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
+  const auto um = static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
+  const bool proven = last_fault_ != Hindrance::BASE_ASTRAY;
+  (proven ? driven_um : unproven_um_) += um;
+  if (proven) versions.add(wire::VersionWork::DRIVEN_UM, um);
   since_metre_m_ *= std::polar(1.0, -velocity.angular_urad_s / 1e6 / kTicksPerSecond);
   since_metre_m_ += velocity.linear_um_s / 1e6 / kTicksPerSecond;
   const auto made_good_um =
@@ -123,6 +129,7 @@ void Tally::advance(Velocity velocity) {
 }
 
 void Tally::end_wait() {
+  versions.add(wire::VersionWork::DRIVEN_UM, unproven_um_);
   driven_um += std::exchange(unproven_um_, 0);
   since_metre_m_ = {};
   waited = stood_ = {};

@@ -8,6 +8,7 @@
 #include "guard/signals.h"
 #include "log/record.pb.h"
 #include "robot/timesheet.h"
+#include "robot/version_tally.h"
 
 namespace leash::robot {
 
@@ -38,6 +39,7 @@ struct Tally {
   std::uint64_t plans = 0;
   FrameNumber last_plan{};
   Timesheet timesheet;
+  VersionTally versions;
   std::uint64_t timed_stops = 0;  // From odometry.
   Duration last_stop{};
   Duration slowest_stop{};

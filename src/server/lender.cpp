@@ -25,6 +25,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       orders_(options.orders),
       random_(seed),
       boot_(seed),
+      shadow_(options.shadow),
       next_lending_(now) {
   set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
                                        : options.sites);
@@ -127,6 +128,7 @@ Instant Lender::next_timer() const {
 }
 
 void Lender::lend(Instant now, const Borrower* asker) {
+  if (shadow_) return;
   std::vector<LinkId> changed;
   for (Slot& slot : slots_) {
     if (!slot.open) continue;
@@ -179,7 +181,8 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_directory_digest(to.directory.digest());
   offer.set_last_request(to.requests.back());
   offer.set_model_version(version_);
-  offer.set_serving(serving());
+  offer.set_serving(serving() && !shadow_);
+  if (shadow_) offer.set_shadow_slots(serving() ? model_.capacity().slots : 0);
   offer.set_leaving(leaving());
   for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
   offer.set_slots(model_.capacity().slots);
@@ -229,7 +232,7 @@ void Lender::send_copy(Instant now, LinkId asker, const std::string& standby,
                        wire::Envelope& message) {
   // With no asker, the answer's site is unknown, and no other site may be given it.
   const Borrower* asked = find(asker);
-  if (asked == nullptr && sites_.shared()) return;
+  if (shadow_ || (asked == nullptr && sites_.shared())) return;
   Borrower* courier = nullptr;
   for (Borrower& borrower : borrowers_) {
     if (borrower.link() == asker || !borrower.can_borrow(now)) continue;

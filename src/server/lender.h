@@ -54,6 +54,7 @@ class Lender {
   [[nodiscard]] const std::string& version() const { return version_; }
   [[nodiscard]] bool has_model() const { return has_model_; }
   [[nodiscard]] bool serving() const { return has_model_ && !leaving(); }
+  [[nodiscard]] bool is_shadow() const { return shadow_; }
   [[nodiscard]] bool leaving() const { return farewell_.said(); }
   [[nodiscard]] Instant drain_began() const { return farewell_.said_at(); }
   // Of those that it is linked to now. Relays tell each other of a drain, but one may be cut off.
@@ -76,6 +77,7 @@ class Lender {
   orders::Carrier orders_;
   Random random_;
   std::uint64_t boot_;
+  bool shadow_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
   wire::Farewell farewell_;

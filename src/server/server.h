@@ -26,6 +26,9 @@ struct Options {
   std::vector<wire::Site> sites;  // That share it. If there are any, `relays` is not used.
   std::string home;               // The one that it stands at, if any.
   orders::Store orders;
+  // It gets copies of frames and drives nobody. Set it to compare a new model with the live one
+  // (journal/judging-models.md).
+  bool shadow = false;
 };
 
 // A copy of the server's state, for operators. Counts run from the start.

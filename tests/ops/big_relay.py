@@ -33,12 +33,14 @@ def robot_name(index: int) -> str:
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
           dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
           just_woke: bool = False, low_disks: int = 0, limited: int = 0, slowed: bool = False,
-          signed_off: bool = False, ordered: bool = False) -> bytes:
+          signed_off: bool = False, ordered: bool = False, judged: bool = False) -> bytes:
     """The last robots by name are halted. The first have any other trouble, or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
     if ordered:
         parts.append(hold_on_half())
+    if judged:
+        parts.append(versions_side_by_side())
     if short:
         parts.append(field(19, field(3, robots * 1.75)))
     for place, name in enumerate(sorted(map(robot_name, range(robots)))):
@@ -71,6 +73,18 @@ def hold_on_half() -> bytes:
     robots = (field(4, field(1, f'r{how}') + field(3, 1) + field(how, '00000000-7'))
               for how in (270, 271))
     return field(270, order) + b''.join(robots)
+
+
+def versions_side_by_side() -> bytes:
+    """Part of a relay's state: an hour's work under each of two versions, and a shadow."""
+    def work(version: str, *counts: int) -> bytes:
+        return field(380, field(1, version) + field(2, b''.join(map(varint, counts))) + field(3, 2))
+
+    shadow = field(1, MODEL) + field(2, 'v1') + field(
+        3, struct.pack('<8d', 200, 4, 0, 100, 1, 85, 50, 49))
+    return (work('v1', 180_000, 3 * 10**9, 120, 120, 180_000, 0, 1)
+            + work(MODEL, 180_000, 2 * 10**9, 0, 0, 0, 3, 9)
+            + field(381, shadow) + field(382, field(1, '<i>gpu') + field(2, MODEL) + field(3, 1)))
 
 
 def cut_off_relay() -> bytes:

@@ -383,6 +383,24 @@ class Pages(unittest.TestCase):
             self.state = before
             self.until(f'byId("orders").hidden && {shaded} < 0.05')
 
+    def test_versions_and_shadows_stand_side_by_side(self) -> None:
+        cells = '''return [...document.querySelectorAll(`#${arguments[0]} tr`)].slice(1)
+            .map((row) => [...row.cells].map((cell) => cell.textContent).join('|'))'''
+        with self.watching(40) as url:
+            self.assertTrue(self.js('return byId("versions").hidden && byId("shadows").hidden'))
+            self.state = big_relay.state(40, 0, judged=True)
+            self.wait_for('shadow-servers', f'<i>gpu runs {big_relay.MODEL}.')
+            self.assertEqual(self.js(cells, 'versions'), [
+                f'{big_relay.MODEL}|2|1.00|2,000|0|0.0|–|3|9',
+                'v1|2|1.00|3,000|120|120.0|30.0|0|1'])
+            self.assertEqual(self.js(cells, 'shadows'),
+                             [f'{big_relay.MODEL}|v1|200|2%|0%|0.010|0.850|98%'])
+            self.assertIn('finished 0 tasks under the model version', status(url)[1])
+            self.js('byId("shadows").scrollIntoView()')
+            self.expect_sound('versions.png', url)
+            self.become_phone()
+            self.expect_sound('versions-phone.png', url)
+
     def test_a_short_pool_keeps_its_line_and_opens_the_robots_that_wait(self) -> None:
         with self.watching(40, short=True, halted=1, held=2) as url:
             self.wait_for('verdict', 'Warning')

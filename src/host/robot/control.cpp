@@ -157,6 +157,7 @@ void Control::tell_pilot(Instant now) {
   const Task parked;
   const Task& task = head.task ? *head.task : parked;
   if (const auto told = std::exchange(told_head_, {task.id, head.cuts}); told != told_head_) {
+    if (tasks_.status(told.first).state == TaskState::kDone) pilot.note_task_done();
     pilot.name_next_instruction(task.name);
     if (told.second == head.cuts) {
       pilot.chain_instruction(now, task.instruction, task.goal_image);

@@ -39,7 +39,8 @@ ServerConfig read_server_config(config::Table root) {
                       .max_batch = static_cast<int>(model.max_batch),
                       .warn = warn,
                       .sites = membership.key.sites(),
-                      .home = read_home(root, membership.key)},
+                      .home = read_home(root, membership.key),
+                      .shadow = root.boolean("shadow", false)},
           .http = read_address(root, "http", ""),
           .model = model};
 }

@@ -12,6 +12,7 @@
 #include "relay/counts.h"
 #include "relay/orders/marshal.h"
 #include "relay/plans/delivery.h"
+#include "relay/plans/shadows.h"
 #include "relay/relay.h"
 #include "relay/robots/fleet.h"
 #include "relay/scheduler/scheduler.h"
@@ -38,6 +39,7 @@ struct Parts {
   Pool pool;
   Scheduler scheduler;
   Delivery delivery;
+  Shadows shadows{fleet, pool};
   Fitness fitness;
   Overload overload;
   Supply supply;

@@ -18,7 +18,12 @@ constexpr Duration kOffersApart = 2ms;
 void ServerHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   parts_.pool.add(now, link, peer.name);
   parts_.pool.find(link)->pool = peer.pool;
-  parts_.pool.find(link)->on_sent = [this, link] { watch(*parts_.pool.find(link)); };
+  parts_.pool.find(link)->on_sent = [this, link](const Job& job, const wire::Request& request) {
+    ServerLink& server = *parts_.pool.find(link);
+    watch(server);
+    if (parts_.overload.busy() || parts_.scheduler.airtime().line_mbit_s()) return;
+    if (ServerLink* shadow = parts_.shadows.on_request(server, job, request)) watch(*shadow);
+  };
 }
 
 bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& message) {
@@ -37,6 +42,8 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
   }
   if (!message.has_answer()) return false;
   wire::Answer& answer = *message.mutable_answer();
+  parts_.shadows.on_answer(now, server, answer);
+  if (server.is_shadow()) return true;
   if (answer.request() == 0) {
     answer.set_server(server.name);
     server.overhear(answer);
@@ -65,6 +72,8 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   // Another cell's pinned robots have only these few slots, and need them between their frames.
   if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
   if (!parts_.pool.on_offer(now, server, offer)) return;
+  if (server.is_shadow())
+    return parts_.shadows.on_offer(server, cleared ? offer.shadow_slots() : 0);
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
   parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
   if (cleared && server.serving(now))

@@ -99,10 +99,10 @@ class Site:
                           f'key = "{name}.key"\nrelays = {json.dumps(self.dialled)}\n'
                           f'slots = {slots}\n{top}\n[model]\nurl = "{url}"\n{model}')
 
-    def server(self, url, model=SMALL, slots=1):
+    def server(self, url, model=SMALL, slots=1, top=""):
         """The process, which has a `name` and an `http` address."""
         name, http = f"server-{len(self.servers) + 1}", f"127.0.0.1:{free_port()}"
-        config = self.server_config(name, url, model, slots, f'http = "{http}"')
+        config = self.server_config(name, url, model, slots, f'http = "{http}"\n{top}')
         self.servers.append(self.spawn(name, LEASH, "server", config))
         self.servers[-1].http = http
         return self.servers[-1]

@@ -1,0 +1,96 @@
+"""A model is judged before it has the fleet: as a shadow, and then on a few robots."""
+import json
+import math
+import time
+
+import pytest
+
+from rig import get, now, wait_for
+from rig.models import NUMBERED, SMALL, Kserve, steady
+from rig.orders import Desk
+
+# Each task is to face a little further left, so the mirrored policy never finishes one.
+SHIFT = """
+def give(_=None):
+    robot.queue_task(str(yaw + 0.6))
+def started():
+    robot.on_task_end(give)
+    give()
+"""
+
+
+def policy(hand):
+    def plan(inputs):
+        time.sleep(0.03)
+        try:
+            goal = float(inputs["prompt"][0])
+        except ValueError:  # A server's own trial.
+            goal = 0
+        left = math.remainder(goal - inputs["observation/state"].ravel()[2], math.tau)
+        return {"actions": steady(0.5, hand * math.copysign(0.8, left)), "done": abs(left) < 0.3}
+    return plan
+
+
+def serve(site, version, hand=1, shadow=False):
+    model = Kserve(policy(hand) if hand else lambda _: {"actions": steady(30)}, version)
+    return site.server(model.url, SMALL + NUMBERED, slots=2, top=f"shadow = {json.dumps(shadow)}")
+
+
+def rows(site, table):
+    status = json.loads(site.status("--json").stdout or "{}")
+    return {row.get("version", row.get("cause")): row for row in status.get(table, [])}
+
+
+def test_a_mirrored_shadow_stands_out_and_drives_nobody(make_site):
+    site = make_site(relays=2)
+    live = serve(site, "1")
+    serve(site, "twin", shadow=True)
+    mirrored = serve(site, "mirror", hand=-1, shadow=True)
+    serve(site, "wild", hand=None, shadow=True)
+    robot = site.robot("", SHIFT).drives()
+
+    def has_enough():
+        shadows = rows(site, "shadows")
+        return len(shadows) == 3 and shadows["twin"]["compared"] >= 10 <= (
+            shadows["mirror"]["compared"]) and shadows
+    shadows = wait_for(has_enough, 60)
+    assert shadows["twin"]["turns_apart_rad_s"] == shadows["twin"]["opposed_share"] == 0
+    assert shadows["mirror"]["turns_apart_rad_s"] == pytest.approx(1.6)
+    assert shadows["mirror"]["speeds_apart_m_s"] == 0
+    assert shadows["mirror"]["opposed_share"] == 1
+    assert shadows["wild"]["unusable_share"] == 1
+    assert shadows["wild"]["opposed_share"] is None
+    assert f"{mirrored.name} runs mirror" in site.status().stdout
+    assert any('shadow_opposed_turns_total{model_version="mirror",live_version="nav/1"}'
+               in get(relay, "/metrics")[1] for relay in site.addresses)
+    assert Desk(site).run("model", "twin", "--all", "--why", "x").returncode == 2
+
+    mirrored.kill()
+    assert wait_for(lambda: len(rows(site, "shadow_servers")) == 2, 30)
+    assert set(rows(site, "models")) == {"nav/1"}
+
+    live.kill()
+    assert wait_for(lambda: robot.metres(now() - 3) == 0, 30)
+    assert {answer[1] for answer in robot.events("answer")} == {"nav/1"}
+
+
+def test_a_mirrored_canary_finishes_no_task_and_is_named(site):
+    desk = Desk(site)
+    serve(site, "1")
+    serve(site, "mirror", hand=-1)
+    robots = [site.robot("", SHIFT, top='model_version = "nav/1"') for _ in range(2)]
+    for robot in robots:
+        robot.drives()
+    desk.give("model", "mirror", "--robots", "robot-2", "--force", "--wait")
+    finding = wait_for(lambda: rows(site, "findings").get("version_lags"), 120)
+    assert '"mirror"' in finding["words"]
+    robots[1].do("robot.set_local_stop(True)")
+    assert wait_for(lambda: rows(site, "versions").get("mirror", {}).get("local_stops"), 30)
+
+    work = wait_for(lambda: rows(site, "versions"), 30)
+    sound, mirrored = work["nav/1"], work["mirror"]
+    assert (sound["local_stops"], mirrored["local_stops"]) == (0, 1)
+    # It may have taken over a task that was all but done.
+    assert mirrored["tasks_done"] <= 1 < 10 <= sound["tasks_done"]
+    assert 0 < sound["mean_task_s"] * (sound["tasks_done"] - 1) <= sound["robot_s"]
+    assert 0 < mirrored["metres"] < robots[1].metres()
