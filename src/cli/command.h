@@ -41,6 +41,7 @@ inline CLI::App& add_command(CLI::App& parent, const std::string& name, const st
 void add_sim(CLI::App& app);
 void add_run(CLI::App& app);
 void add_demo(CLI::App& app);
+void add_sandbox(CLI::App& app);
 void add_capacity(CLI::App& app);
 void add_audit(CLI::App& app);
 void add_watch(CLI::App& app);

@@ -1,0 +1,183 @@
+// A throwaway site in one folder: keys, configs, a relay, a server and the live page.
+#include <unistd.h>
+
+#include <fstream>
+#include <map>
+#include <memory>
+#include <sstream>
+
+#include "base/random.h"
+#include "cli/command.h"
+#include "host/relay/relay_config.h"
+#include "host/server/server_config.h"
+#include "io/replace_file.h"
+#include "lab/run/child.h"
+#include "lab/run/signals.h"
+#include "ops/watch.h"
+
+namespace leash::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// No real site's keyring has this name, so the command never issues keys from one.
+constexpr const char* kSandboxKeyring = "sandbox-keyring.toml";
+
+struct SandboxFlags {
+  fs::path folder;
+  std::string model = "ws://127.0.0.1:8000";
+  std::string address = "127.0.0.1:7300";
+  int robots = 1;
+  bool pretend = false;
+  std::vector<std::string> settings;
+};
+
+using ConfigKeys = std::map<std::string, std::string>;  // Dotted keys, and their values in TOML.
+
+// By kind of node.
+Result<std::map<std::string, ConfigKeys>> config_keys(const SandboxFlags& flags) {
+  const std::string address = fmt::format("{:?}", flags.address);
+  const std::string relays = "[" + address + "]";
+  std::map<std::string, ConfigKeys> kinds{
+      {"relay",
+       {{"name", R"("sandbox")"},
+        {"address", address},
+        {"listen", address},
+        {"keyring", fmt::format("\"{}\"", kSandboxKeyring)}}},
+      {"server", {{"relays", relays}, {"model.url", fmt::format("{:?}", flags.model)}}},
+      {"robot", {{"relays", relays}, {"log.keep_days", "7"}}}};
+  if (flags.pretend) kinds["robot"]["hardware"] = R"("pretend")";
+  for (const std::string& setting : flags.settings) {
+    const std::size_t dot = setting.find('.');
+    const std::size_t equals = setting.find('=');
+    const auto kind = kinds.find(setting.substr(0, dot));
+    if (kind == kinds.end() || equals == std::string::npos) {
+      return fail(
+          "--set {}: write relay, server or robot, a key of its config, and a value in TOML, like "
+          "robot.limits.expire_after_ms=1500",
+          setting);
+    }
+    const std::size_t last = setting.find_last_not_of(' ', equals - 1);
+    kind->second[setting.substr(dot + 1, last - dot)] = setting.substr(equals + 1);
+  }
+  return kinds;
+}
+
+std::string with_heading(const std::string& keys) {
+  return fmt::format("# `leash sandbox` rewrites this file, unless you have edited it. {:x}\n{}",
+                     stable_hash(keys), keys);
+}
+
+Result<> write_config(const fs::path& file, const ConfigKeys& keys) {
+  if (fs::exists(file)) {
+    const std::string old = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+    if (old != with_heading(old.substr(old.find('\n') + 1))) {
+      fmt::print(stderr, "You have edited {}, so no flag changes it.\n", file.string());
+      return {};
+    }
+  }
+  std::string text;
+  for (const auto& [key, value] : keys) text += fmt::format("{} = {}\n", key, value);
+  return io::replace_file(file, with_heading(text), io::Readers::kEveryone);
+}
+
+// Runs another command of this program. Only its complaints are shown.
+Result<lab::Child> start_command(std::vector<std::string> words) {
+  return lab::Child::start("leash", words.front(), [&]() -> Result<> {
+    std::string name = "leash";
+    std::vector<char*> argv{name.data()};
+    for (std::string& word : words) argv.push_back(word.data());
+    argv.push_back(nullptr);
+    const sigset_t none = lab::signal_set({});
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    if (std::freopen("/dev/null", "w", stdout) != nullptr) {
+      execv(fs::read_symlink("/proc/self/exe").c_str(), argv.data());
+    }
+    return fail("cannot start: {}", std::strerror(errno));
+  });
+}
+
+Result<> make_unless_there(const fs::path& file, const std::vector<std::string>& command) {
+  if (fs::exists(file) || TRY(start_command(command)).wait().clean()) return {};
+  return fail("cannot make {}", file.string());
+}
+
+Result<> write_sandbox(const SandboxFlags& flags) {
+  auto kinds = TRY(config_keys(flags));
+  const fs::path keyring = flags.folder / kSandboxKeyring;
+  fs::create_directories(flags.folder);
+  if (!fs::is_empty(flags.folder) && !fs::exists(keyring)) {
+    return fail("{} holds other files; name a new folder, or an earlier sandbox's",
+                flags.folder.string());
+  }
+  TRY(make_unless_there(keyring, {"keys", "init", keyring}));
+  const auto add_node = [&](const std::string& role, const std::string& name) -> Result<> {
+    const fs::path key = flags.folder / (name + ".key");
+    TRY(make_unless_there(key, {"keys", "issue", keyring, name, "--role", role, "--out", key}));
+    if (!kinds.contains(role)) return {};
+    ConfigKeys keys = kinds[role];
+    keys.emplace("key", fmt::format("{:?}", key.filename().string()));
+    if (role == "robot") keys.emplace("log.folder", fmt::format("{:?}", name + "-log"));
+    return write_config(flags.folder / (name + ".toml"), keys);
+  };
+  TRY(add_node("server", "server"));
+  TRY(add_node("operator", "operator"));
+  for (int i = 1; i <= flags.robots; ++i) TRY(add_node("robot", fmt::format("robot-{}", i)));
+  return write_config(flags.folder / "relay.toml", kinds["relay"]);
+}
+
+Result<Exit> run_sandbox(const SandboxFlags& flags) {
+  TRY(write_sandbox(flags));
+  const auto relay = TRY(host::load_config(flags.folder / "relay.toml", host::read_relay_config));
+  TRY(host::load_config(flags.folder / "server.toml", host::read_server_config));
+  if (const Result<ops::Port> free = ops::Port::open(relay.http); !free) {
+    return fail("{}; choose another port with --address", free.error().message);
+  }
+
+  const sigset_t ends = lab::signal_set({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
+  sigprocmask(SIG_BLOCK, &ends, nullptr);
+  std::map<std::string, lab::Child> children;
+  for (const std::string node : {"relay", "server"}) {
+    children.emplace(node, TRY(start_command({node, flags.folder / (node + ".toml")})));
+  }
+  const ops::Port page = TRY(ops::Port::open("127.0.0.1:0"));
+  const auto watch = [&]() -> Result<> { ops::watch_for_ever(page, {{relay.http}}); };
+  children.emplace("live page", TRY(lab::Child::start("leash-watch", "watch", watch)));
+  fmt::print(
+      "The sandbox runs until Ctrl-C. Watch it live at http://{}/\n"
+      "Start a robot with the config {}\nTest the model with: leash server {} --check\n",
+      page.address(), (flags.folder / "robot-1.toml").string(),
+      (flags.folder / "server.toml").string());
+  std::fflush(stdout);
+  for (int signal = SIGCHLD; signal == SIGCHLD; sigwait(&ends, &signal)) {
+    for (auto& [name, child] : children) {
+      if (const std::optional<lab::ExitStatus> status = child.poll()) {
+        fmt::print(stderr, "leash: the {} {}\n", name, status->describe());
+        return Exit::kNodeCrashed;
+      }
+    }
+  }
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_sandbox(CLI::App& app) {
+  const auto flags = std::make_shared<SandboxFlags>();
+  CLI::App& command = add_command(
+      app, "sandbox", "Run a throwaway relay and server, with keys and configs for your robots",
+      "leash sandbox site --pretend --set server.model.image.width=96",
+      [flags] { return run_sandbox(*flags); });
+  command.add_option("FOLDER", flags->folder, "For the keys, configs and logs")->required();
+  command.add_option("--model", flags->model, "Your model's URL")->capture_default_str();
+  command.add_option("--robots", flags->robots, "How many robots get a key and a config")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  command.add_flag("--pretend", flags->pretend, "The robots are simulated");
+  command.add_option("--address", flags->address, "Where robots reach the relay, on this computer")
+      ->capture_default_str();
+  command.add_option("--set", flags->settings, "Like server.slots=4; may be repeated")
+      ->allow_extra_args(false);
+}
+
+}  // namespace leash::cli

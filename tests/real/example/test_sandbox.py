@@ -1,0 +1,69 @@
+"""`leash sandbox`, with a robot and a model of the test's own."""
+import signal
+import socket
+import sys
+
+import pytest
+
+from rig import LEASH, ROOT, Kserve, free_port, get, slow, steady, wait_for
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(relays=0)
+
+
+def start(site, *flags):
+    name = f"sandbox-{len(site.started)}"
+    process = site.spawn(name, LEASH, "sandbox", "box", *flags)
+    assert wait_for(lambda: "--check" in site.said(name), 60), site.said(name)
+    return process
+
+
+def test_a_robot_drives_on_what_it_writes_and_nothing_outlives_it(site):
+    address = f"127.0.0.1:{free_port()}"
+    sandbox = start(site, "--pretend", "--robots", 2, "--address", address,
+                    "--model", Kserve(slow(0.03, steady(0.5))).url)
+    robot = site.spawn("robot", sys.executable, "-B", ROOT / "examples/robot/drive.py",
+                       "box/robot-2.toml", 1.5, 0)
+    assert robot.wait(200) == 0 and "arrived" in site.said("robot")
+    page = site.said(sandbox.name).partition("live at http://")[2].partition("/")[0]
+    assert get(page, "/", 60)[0] == 200
+    orders = site.leash("order", "list", "--relay", address, "--key", "box/operator.key")
+    assert orders.returncode == 0
+    sandbox.send_signal(signal.SIGINT)
+    assert sandbox.wait(60) == 0
+    assert get(address, "/healthz")[0] == 0
+
+
+def test_flags_rewrite_a_config_until_it_is_edited(site):
+    def run(*flags):
+        sandbox = start(site, "--robots", 2, "--address", f"127.0.0.1:{free_port()}",
+                        "--model", Kserve(steady(0.5)).url, *flags)
+        sandbox.terminate()
+        assert sandbox.wait(60) == 0
+        return [(site.folder / "box" / name).read_text()
+                for name in ("robot-1.toml", "robot-2.toml", "robot-1.key")]
+
+    first, _, key = run()
+    assert "pretend" not in first
+    site.write("box/robot-1.toml", edited := first + "limits.max_speed = 0.3\n")
+    first, second, same_key = run("--set", "robot.log.keep_days = 2")
+    assert (first, same_key) == (edited, key) and "keep_days =  2" in second
+    assert "You have edited box/robot-1.toml" in site.said("sandbox-1")
+
+
+def test_bad_input_is_refused_with_its_mend(site):
+    def refusal(*words):
+        done = site.leash("sandbox", *words, "--address", f"127.0.0.1:{taken.getsockname()[1]}",
+                          "--model", Kserve(steady(0.5)).url)
+        assert done.returncode == 2
+        return done.stderr
+
+    taken = socket.create_server(("127.0.0.1", free_port()))
+    before = set(site.folder.iterdir())
+    assert "holds other files" in refusal(".")
+    assert "like robot.limits" in refusal("box", "--set", "slots=2")
+    assert set(site.folder.iterdir()) == before
+    assert "server.toml:" in refusal("box", "--set", "server.slotz=2")
+    assert "--address" in refusal("box")
