@@ -76,6 +76,7 @@ class NativeBase {
 
  private:
   friend class Robot;
+  friend class BaseTest;
   std::shared_ptr<Recipe> recipe_;
 };
 

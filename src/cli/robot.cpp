@@ -1,6 +1,7 @@
 #include "base/try.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
+#include "ros/bench_base.h"
 #include "ros/bridge.h"
 
 namespace leash::cli {
@@ -24,9 +25,31 @@ Result<Exit> show_robot(const ros::BridgeConfig& config) {
   return Exit::kWell;
 }
 
+struct BaseTestFlags {
+  std::filesystem::path config;
+  int trials = 10;
+};
+
+Result<Exit> test_base(const BaseTestFlags& flags) {
+  const ros::BridgeConfig config = TRY(host::load_config(flags.config, ros::read_config_to_test));
+  fmt::print("{}", TRY(ros::test_base(config, flags.trials)));
+  return Exit::kWell;
+}
+
+void add_base_test(CLI::App& app) {
+  const auto flags = std::make_shared<BaseTestFlags>();
+  CLI::App& command = add_command(
+      app, "base-test", "Drive the wheels while you hold a key, and measure how the base stops",
+      app.get_name() + " base-test /etc/leash/robot.toml", [flags] { return test_base(*flags); });
+  command.add_option("CONFIG", flags->config, "The robot's config file")->required();
+  command.add_option("--trials", flags->trials, "Stops from top speed, on each axis")
+      ->capture_default_str();
+}
+
 }  // namespace
 
 void add_robot(CLI::App& app) {
+  add_base_test(app);
   add_node_command(app, "robot",
                    "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
                    ros::read_config, run_robot, show_robot);

@@ -1,6 +1,6 @@
-# libleash.so. It exports include/leash/robot.h alone, so its users need none of its dependencies'
+# libleash.so. It exports include/leash alone, so its users need none of its dependencies'
 # headers, and its inner names cannot clash with theirs.
-add_library(leash_shared SHARED robot.cpp motors.cpp)
+add_library(leash_shared SHARED robot.cpp motors.cpp base_test.cpp)
 add_library(leash::robot ALIAS leash_shared)
 set(exports "${CMAKE_CURRENT_SOURCE_DIR}/exports.map")
 set_target_properties(leash_shared PROPERTIES

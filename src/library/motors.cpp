@@ -37,7 +37,13 @@ Setup set_up(const std::filesystem::path& config, DeadlineMotorBase& base) {
   return {or_throw(host::load_config(config, host::read_deadline_robot_config)), &base};
 }
 
-Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe) {
+guard::BaseContract::Kind kind_of(const NativeBase::Recipe& recipe) {
+  using enum guard::BaseContract::Kind;
+  if (recipe.is_keeper) return kKeeper;
+  return recipe.options.obeys_deadlines ? kDeadlines : kTimeout;
+}
+
+Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe, bool is_measured) {
   if (recipe.is_keeper) {
     auto [robot, keeper] = or_throw(host::load_config(config, bases::read_keeper_robot_config));
     return {.config = std::move(robot), .keeper = std::move(keeper)};
@@ -48,9 +54,10 @@ Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe) {
   const std::shared_ptr<bases::DescriptorBase> base =
       std::make_unique<bases::DescriptorBase>(recipe.fd.number(), recipe.format, recipe.options);
   recipe.in_use = base;
-  const auto read = recipe.options.obeys_deadlines ? host::read_deadline_robot_config
-                    : base->is_sent_deadlines()    ? host::read_robot_config
-                                                   : host::read_timeout_robot_config;
+  const auto read = recipe.options.obeys_deadlines || !is_measured
+                        ? host::read_deadline_robot_config
+                    : base->is_sent_deadlines() ? host::read_robot_config
+                                                : host::read_timeout_robot_config;
   return {or_throw(host::load_config(config, read)), base.get(), base};
 }
 

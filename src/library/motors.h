@@ -23,7 +23,10 @@ struct Setup {
 // Each throws as Robot's constructors do.
 Setup set_up(const std::filesystem::path& config, MotorBase& base);
 Setup set_up(const std::filesystem::path& config, DeadlineMotorBase& base);
-Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe);
+// The config need not state the timeout of a base that is yet to be measured.
+Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe,
+             bool is_measured = true);
+guard::BaseContract::Kind kind_of(const NativeBase::Recipe& recipe);
 
 class Motors final : public host::MotorBase {
  public:

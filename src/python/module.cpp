@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "leash/base_test.h"
 #include "python/casters.h"
 #include "python/operator.h"
 #include "python/running_robot.h"
@@ -96,6 +97,10 @@ NativeBase descriptor_base_of(const py::object& file, const std::string& format,
 void bind_bases(py::module_& module) {
   constexpr DescriptorOptions kUsual;
   const py::class_<NativeBase> base(module, "Base");
+  py::class_<BaseTest>(module, "BaseTest")
+      .def(py::init<const std::filesystem::path&, const NativeBase&>(), "config"_a, "base"_a)
+      .def("add_odometry", &BaseTest::add_odometry, "measured"_a, "linear_m_s"_a, "angular_rad_s"_a)
+      .def("run", &BaseTest::run, "trials"_a = 10, py::call_guard<py::gil_scoped_release>());
   module.def("keeper_base", keeper_base);
   module.def("descriptor_base", descriptor_base_of, "fd"_a, "format"_a = kDescriptorFormat,
              py::kw_only(), "obeys_deadlines"_a = kUsual.obeys_deadlines,

@@ -14,10 +14,6 @@ constexpr Duration kReviewPeriod = 3s;
 constexpr Duration kListDelay = 50ms;
 constexpr Duration kLastStatusWait = 5s;
 
-WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
-  return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
-}
-
 // What stays the same for as long as a trouble does.
 std::string without_figures(std::string sentence) {
   std::erase_if(sentence, [](char c) { return c == '-' || (c >= '0' && c <= '9'); });

@@ -16,12 +16,16 @@ constexpr std::uint32_t kInstances = 4;  // Two for each of two sessions.
 
 }  // namespace
 
+TopicWriter open_commands(Participant& dds, const Settings& settings) {
+  return dds.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
+                         {.lifespan = guard::kCommandLife});
+}
+
 Session::Session(const io::Clock& clock, const Settings& settings,
                  Participant::Options for_reliable, Participant::Options for_best_effort)
     : reliable(clock, settings.reach(), std::move(for_reliable)),
       best_effort(clock, settings.reach(), std::move(for_best_effort)),
-      commands(reliable.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
-                                    {.lifespan = guard::kCommandLife})),
+      commands(open_commands(reliable, settings)),
       // All of a route may end at once.
       status(reliable.open_writer(
           settings.task_status, kString,

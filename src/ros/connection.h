@@ -13,6 +13,8 @@
 
 namespace leash::ros {
 
+TopicWriter open_commands(Participant& dds, const Settings& settings);
+
 // It is tied to the computer's present addresses. What comes best-effort has an instance of DDS to
 // itself: there no word waits for a lost one, and no image crowds out a reliable order.
 struct Session {

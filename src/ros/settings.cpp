@@ -124,13 +124,13 @@ void read_stamp_timeout(config::Table table, BridgeConfig& config) {
   if (!config.ros.stamped) {
     return table.refuse(kKey, R"(needs command_type = "TwistStamped"; set that, or remove it)");
   }
-  if (limits.base.timeout == 0ms) return;  // That has been refused.
+  config.ros.stamp_timeout = timeout;
+  if (limits.base.timeout == 0ms) return;  // That has been refused, or is yet to be measured.
   if (limits.base.timeout <= timeout) {
     return table.refuse(kKey,
                         "must be below base_timeout_ms, which also counts the controller's period "
-                        "and the motor driver; measure that with the bench test");
+                        "and the motor driver; measure that with `leash base-test`");
   }
-  config.ros.stamp_timeout = timeout;
   limits = guard::with_stamped_deadlines(limits, limits.base.timeout - timeout);
 }
 
@@ -149,12 +149,14 @@ std::string how_to_lift_by_name(const Settings& settings) {
                      settings.release);
 }
 
-BridgeConfig read_config(config::Table root) {
+namespace {
+
+BridgeConfig read_config_with(config::Table root, host::RobotConfig (*read_robot)(config::Table)) {
   BridgeConfig config;
   if (root.has("keeper")) {
     std::tie(config.robot, config.keeper) = bases::read_keeper_robot_config(root);
   } else {
-    config.robot = host::read_timeout_robot_config(root);
+    config.robot = read_robot(root);
   }
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   read_stamp_timeout(root.table("ros"), config);
@@ -166,6 +168,16 @@ BridgeConfig read_config(config::Table root) {
       .clear_fault = release_command(config.ros, "fault"),
       .lift_others = how_to_lift_by_name(config.ros)};
   return config;
+}
+
+}  // namespace
+
+BridgeConfig read_config(config::Table root) {
+  return read_config_with(root, host::read_timeout_robot_config);
+}
+
+BridgeConfig read_config_to_test(config::Table root) {
+  return read_config_with(root, host::read_deadline_robot_config);
 }
 
 std::string describe(const Settings& settings, const std::optional<bases::KeeperSettings>& keeper) {

@@ -67,6 +67,8 @@ struct BridgeConfig {
 
 // The robot's keys, and the [ros] table. Also reads ROS_DOMAIN_ID.
 BridgeConfig read_config(config::Table root);
+// The same, for a base whose timeout is yet to be measured.
+BridgeConfig read_config_to_test(config::Table root);
 
 // The shell command with which a person releases `what`.
 std::string release_command(const Settings& settings, std::string_view what);

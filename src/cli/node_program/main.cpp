@@ -10,9 +10,10 @@ namespace {
 
 // Each command's program, which is also its package.
 constexpr std::pair<std::string_view, const char*> kElsewhere[] = {
-    {"robot", "leash-robot"},  {"sim", "leash-lab"},       {"demo", "leash-lab"},
-    {"run", "leash-lab"},      {"audit", "leash-lab"},     {"export", "leash-lab"},
-    {"capacity", "leash-lab"}, {"fake-model", "leash-lab"}};
+    {"robot", "leash-robot"}, {"base-test", "leash-robot"}, {"sim", "leash-lab"},
+    {"demo", "leash-lab"},    {"run", "leash-lab"},         {"audit", "leash-lab"},
+    {"export", "leash-lab"},  {"capacity", "leash-lab"},    {"fake-model", "leash-lab"},
+    {"sandbox", "leash-lab"}};
 
 void list_elsewhere(CLI::App& app) {
   for (const auto& [command, package] : kElsewhere) {

@@ -113,6 +113,17 @@ def descriptor_base(fd: int | _HasFileno, format: str = ..., *, obeys_deadlines:
     It is at rest while the robot's odometry is fresh, and within the two rest speeds.
     """
 
+class BaseTest:
+    """Measures how a base stops by itself, as `leash base-test` does. See docs/bases.md."""
+    def __init__(self, config: str | os.PathLike[str], base: Base) -> None: ...
+    def add_odometry(self, measured: float, linear_m_s: float, angular_rad_s: float) -> None:
+        """From another thread, at 50 Hz or more. A keeper gives its own."""
+    def run(self, trials: int = 10) -> str:
+        """Drives the wheels while a person at the terminal holds a key. Gives lines for the config.
+
+        Raises RuntimeError, saying why, if the base fails or the test ends early.
+        """
+
 class Robot:
     """Any thread may call it. It runs until close(), the end of `with` or the program's exit.
 

@@ -1,6 +1,7 @@
 // Short names for the messages of messages.idl, and each one's description for DDS.
 #pragma once
 
+#include "base/time.h"
 #include "ros/dds/messages.h"
 
 namespace leash::ros {
@@ -12,6 +13,10 @@ using BatteryState = sensor_msgs_msg_dds__BatteryState_;
 using Odometry = nav_msgs_msg_dds__Odometry_;
 using SpeedLimit = nav2_msgs_msg_dds__SpeedLimit_;
 using TwistStamped = geometry_msgs_msg_dds__TwistStamped_;
+
+inline WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
+  return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
+}
 
 struct MessageType {
   const dds_topic_descriptor_t* descriptor;

@@ -1,0 +1,44 @@
+# A bench test that drives the wheels
+
+Area: bases. Status: current.
+
+## The problem
+
+P1 and P3 rest on `base_timeout_ms`, and only the robot's builder can know it. The manual asked for twenty trials by hand and a film, again after each change of
+firmware. A model that tried Leash as a new user also found nothing to help it choose `lag_ms`. A step that is so tedious invites a guess, and a guess that is too low breaks the promises in silence.
+
+## Who may start it
+
+This is the only code in Leash that moves wheels with no plan.
+
+| option | verdict |
+| --- | --- |
+| a flag such as `--wheels-lifted` | No. It stays in the shell's history and in scripts, and would run again when the robot is on the floor. |
+| a typed word, and then any key stops | Not enough. Most robots are reached by ssh over Wi-Fi. If that link drops, no key arrives, and no hang-up for minutes. |
+| a key press for each trial | It bounds the harm to one trial, but is 24 presses, and a burst of late keys could run several. |
+| a typed word, and then a key that is held | Chosen. A terminal reports no release, but a held key repeats. Two reads within 250 ms count as held, so a paste does not. |
+
+The terminal's own Ctrl-Z and Ctrl-S are turned off, since either would freeze the test while the wheels turn. Nothing is printed until the wheels stand, since a write can block.
+The test takes the log folder's lock, so it never commands wheels beside a running robot. On the floor each trial heads back toward the start by odometry.
+Taking turns forward and backward was the first design, and was wrong: a trial that is paused is repeated, so the robot could have walked off a metre at a time.
+
+## How it stops
+
+The watchdog is the thing under test, so the test cannot count on it. The first trials run at a quarter and a half of the top speed. Every trial ends in a commanded brake,
+which starts from the lesser of the last command and the measured speed. Starting from the last command would speed up a base that had already slowed.
+A test that is killed, on a base with no watchdog, leaves the wheels running. No software can mend that, so the question asks for an emergency stop.
+
+## How it measures
+
+The default speeds leave the timeout 10 ms of room, and odometry often comes every 20 ms. So the first reading that has fallen is traced back along the steepest slope of the fall.
+On 40 random bases in virtual time (timeouts of 40 to 200 ms, odometry every 5 to 20 ms, noise up to 0.005 m/s), the advice was between 1 ms under and 7 ms over the truth.
+
+The rise shows how far odometry trails the commands, and that could be taken off the timeout. It is not, since a slow link or driver looks the same as a filter, and those do delay a stop.
+So a filter costs speed, and never safety.
+
+A base that is said to read stamps also gets commands whose stamps have timed out, and must stand.
+
+## What was run
+
+The keeper's firmware under QEMU, a ROS node with ideal wheels, and the simulated body of `examples/pillars`. No physical base was. Nor was the real
+`diff_drive_controller`: Debian 12 has no `rclcpp`, and conda-forge no `ros2_control`.

@@ -1,0 +1,118 @@
+#include "bases/bench_findings.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/time.h"
+#include "base/try.h"
+#include "host/robot/following_check.h"
+
+namespace leash::bases {
+namespace {
+
+constexpr Duration kLongestOdometryGap = 110ms;
+
+std::int64_t ms_up(Duration time) {
+  return std::chrono::ceil<std::chrono::milliseconds>(time).count();
+}
+
+double middle_of(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+double fall_rate(const SpeedAt& from, const SpeedAt& to) {
+  return (from.speed - to.speed) / to_seconds(to.measured - from.measured);
+}
+
+double hundredths_down(double value) { return std::floor(value * 100 + 1e-6) / 100; }
+
+// Neither value is raised, since nothing faster was tried.
+Result<std::string> advise_axis(const BenchClaims& claims, std::span<const BenchStop> stops,
+                                bool turns, Duration held) {
+  const guard::AxisLimits& stated = turns ? claims.limits.angular : claims.limits.linear;
+  double weakest = stated.brake_per_s2 / 1e6;
+  for (const BenchStop& stop : stops) {
+    if (stop.turns == turns) weakest = std::min(weakest, stop.fall.brake());
+  }
+  // A keeper's rates must equal the config's, so an error of measurement changes only the top.
+  const bool is_weak = weakest < 0.95 * stated.brake_per_s2 / 1e6;
+  const double brake = is_weak ? hundredths_down(weakest) : stated.brake_per_s2 / 1e6;
+  const double can_stop = std::min(brake, weakest) * to_seconds(guard::kStopWithin - held);
+  const double top = std::min(stated.max_per_s / 1e6, hundredths_down(can_stop));
+  if (top <= 0) return fail("the base cannot stop within 300 ms from any useful speed");
+  return fmt::format(
+      "{} = {:g}\n{} = {:g}{}\n", turns ? "max_turn_rate" : "max_speed", top,
+      turns ? "turn_brake" : "brake", brake,
+      is_weak && claims.limits.base.is_keeper() ? "  # Give the firmware the same." : "");
+}
+
+}  // namespace
+
+std::optional<Fall> find_fall(std::span<const SpeedAt> speeds, Instant last_command) {
+  std::vector<double> cruising;
+  for (const SpeedAt& each : speeds) {
+    if (each.measured <= last_command) cruising.push_back(each.speed);
+  }
+  if (cruising.empty()) return std::nullopt;
+  const double cruise = middle_of(cruising);
+  for (double& speed : cruising) speed = std::abs(speed - cruise);
+  const double noise = std::min(std::max(0.01 * cruise, 4 * middle_of(cruising)), 0.25 * cruise);
+
+  const auto rest = std::ranges::find_if(speeds, [&](auto& at) { return at.speed <= noise; });
+  if (cruise <= 0 || rest == speeds.end() || rest->measured <= last_command) return std::nullopt;
+  auto before = rest;  // The last reading before the fall.
+  double steepest = 0;
+  for (; before->speed < cruise - noise; --before) {
+    if (before->measured - before[-1].measured > kLongestOdometryGap) return std::nullopt;
+    steepest = std::max(steepest, fall_rate(before[-1], *before));
+  }
+  // Both ends lie between two readings, and each is put as late as the speeds around it allow.
+  const Instant began = before[1].measured - from_seconds((cruise - before[1].speed) / steepest);
+  Instant ended = rest->measured + from_seconds(std::max(0.0, rest->speed) / steepest);
+  if (const double rate = rest - before > 2 ? fall_rate(rest[-2], rest[-1]) : 0; rate > 1e-3) {
+    ended = std::min(ended, rest[-1].measured + from_seconds(rest[-1].speed / rate));
+  }
+  return Fall{began - last_command, ended - last_command, cruise};
+}
+
+Result<std::string> advise(const BenchClaims& claims, std::span<const BenchStop> stops,
+                           bool on_floor) {
+  using enum guard::BaseContract::Kind;
+  const auto [soonest, latest] =
+      std::ranges::minmax(stops, {}, [](const BenchStop& stop) { return stop.fall.held; });
+  Duration held = std::max<Duration>(guard::kCommandLife, ms_up(latest.fall.held) * 1ms);
+  const Duration trails = std::ranges::max(stops, {}, &BenchStop::trails).trails;
+
+  std::string lines = "[limits]\n";
+  if (claims.kind == kDeadlines || claims.kind == kKeeper) {
+    if (held > guard::kCommandLife + trails + kTickPeriod / 2) {
+      return fail(
+          "the base began to brake {} ms after a command's deadline, so it does not obey "
+          "deadlines; mend its firmware, or test it as a base that only knows a timeout",
+          (held - guard::kCommandLife) / 1ms);
+    }
+  } else if (soonest.fall.held < held - kTickPeriod) {
+    return fail(
+        "the base held its last command for {} to {} ms, but Leash needs 40 ms or more, and always "
+        "the same to within 20; set its timeout to 40 ms, and run its loop and its odometry at "
+        "100 Hz",
+        soonest.fall.held / 1ms, ms_up(latest.fall.held));
+  } else {
+    // The stamps were set back, so that a command timed out at its deadline.
+    if (claims.kind == kStamped) {
+      held = claims.stamp_timeout + std::max<Duration>(held - guard::kCommandLife, 1ms);
+    }
+    lines += fmt::format("base_timeout_ms = {}\n", held / 1ms);
+  }
+  for (const bool turns : {false, true}) lines += TRY(advise_axis(claims, stops, turns, held));
+  // Lifted wheels follow more closely than loaded ones.
+  if (on_floor) {
+    const Duration lag = std::clamp<Duration>(trails + 50ms, 60ms, host::FollowingCheck::kMaxLag);
+    lines += fmt::format("\n[odometry]\nlag_ms = {}\n", ms_up(lag));
+  }
+  return lines;
+}
+
+}  // namespace leash::bases

@@ -1,0 +1,49 @@
+// What the bench test reads from the wheels' speeds, and the config that follows from it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "guard/limits.h"
+
+namespace leash::bases {
+
+// On the axis and in the direction of one trial, in m/s or rad/s.
+struct SpeedAt {
+  Instant measured;
+  double speed = 0;
+};
+
+// A stop that the base made by itself, once commands had ceased.
+struct Fall {
+  Duration held{};  // From the last command until the speed began to fall,
+  Duration took{};  // and until rest.
+  double from = 0;
+
+  [[nodiscard]] double brake() const { return from / to_seconds(took - held); }
+};
+
+// `speeds` begin while the wheels cruise. Absent unless they end at rest, with no long gap.
+std::optional<Fall> find_fall(std::span<const SpeedAt> speeds, Instant last_command);
+
+struct BenchStop {
+  bool turns = false;
+  Fall fall;
+  Duration trails{};  // How far odometry was behind the rising commands.
+};
+
+// What the config and the program say of the base.
+struct BenchClaims {
+  guard::Limits limits;
+  guard::BaseContract::Kind kind = guard::BaseContract::Kind::kTimeout;
+  Duration stamp_timeout{};
+};
+
+// Lines for the robot's config, from stops at top speed. An Error says why no config suits.
+Result<std::string> advise(const BenchClaims& claims, std::span<const BenchStop> stops,
+                           bool on_floor);
+
+}  // namespace leash::bases

@@ -1,0 +1,192 @@
+// The bench test in virtual time, on wheels whose true behaviour is known.
+#include "bases/bench_test.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "base/random.h"
+#include "config/limits.h"
+
+namespace leash::bases {
+namespace {
+
+using testing::HasSubstr;
+using enum guard::BaseContract::Kind;
+
+// The base, its encoders, the clock that moves them, and the person who watches.
+class BenchTest : public testing::Test, public host::MotorBase, public io::Clock, public Attendant {
+ public:
+  Instant now() const override { return time; }
+  WallTime wall() const override { return {}; }
+  void sleep_until(Instant until) const override {
+    while (time < until) advance();
+  }
+
+  guard::Senses sense() override { return {.base_at_rest = speeds == std::array{0.0, 0.0}}; }
+  void send(const guard::Command& command) override {
+    told = {command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
+    lapses = reads_deadlines ? command.valid_until + lag : time + timeout();
+    leap = std::max(leap, std::abs(told[0]) - std::abs(speeds[0]));
+    if (command.velocity != Velocity{}) last_told_to_move = time;
+    sleep_until(time + stall());
+  }
+
+  void tell(const std::string& /*text*/) override {}
+  std::string ask(const std::string& /*question*/) override { return answer; }
+  Wish wish(Instant /*now*/) override { return wishes(); }
+
+  void step() {
+    time += 1ms;
+    for (const int axis : {0, 1}) {
+      const double most = brakes.at(axis) / 1e3;
+      speeds.at(axis) +=
+          std::clamp((time > lapses ? 0 : told.at(axis)) - speeds.at(axis), -most, most);
+    }
+    way_m += speeds[0] / 1e3;
+    furthest_m = std::max(furthest_m, std::abs(way_m));
+    fastest = std::max(fastest, std::abs(speeds[0]));
+    if (time.time_since_epoch() % odometry_period != 0ms || fastest > encoders_die_at) return;
+    const auto read = [&](int axis) {
+      return encoder_scale * speeds.at(axis) + noise * (2 * random.uniform() - 1);
+    };
+    odometry.add(time, read(0), read(1));
+  }
+
+  Result<std::string> run() {
+    Result<std::string> lines = run_bench_test(*this, *this, odometry, *this, claims, 10);
+    EXPECT_EQ(speeds, (std::array{0.0, 0.0}));
+    return lines;
+  }
+  std::string complaint() {
+    const Result<std::string> lines = run();
+    return lines ? "none: " + *lines : lines.error().message;
+  }
+  // As a robot would read them.
+  guard::Limits advised() {
+    config::Document document = or_throw(config::Document::parse(or_throw(run()), "advice"));
+    const guard::Limits limits = config::read_limits(document.root().table("limits"));
+    document.root().table("odometry").duration("lag_ms", 0ms, {20, 500});
+    or_throw(document.finish());
+    return limits;
+  }
+
+  BenchClaims claims;
+  std::string answer = "lifted";
+  std::function<Wish()> wishes = [] { return Wish::kGo; };
+  std::function<Duration()> timeout = [] { return 48ms; };
+  std::function<Duration()> stall = [] { return 0ms; };
+  bool reads_deadlines = false;
+  Duration lag{};
+  Duration odometry_period = 10ms;
+  std::array<double, 2> brakes{4, 6};
+  double encoder_scale = 1, noise = 0, encoders_die_at = 9;
+
+  std::function<void()> advance = [this] { step(); };
+  Instant time{10s}, lapses, last_told_to_move;
+  std::array<double, 2> told{}, speeds{};
+  double way_m = 0, furthest_m = 0, fastest = 0, leap = 0;
+  Random random{1};
+  BenchOdometry odometry;
+};
+
+TEST_F(BenchTest, MeasuresATimeoutMoreFinelyThanOdometryComes) {
+  odometry_period = 23ms;
+  const guard::Limits limits = advised();
+  EXPECT_THAT(limits.base.timeout, testing::AnyOf(48ms, 49ms));
+  EXPECT_EQ(limits.linear.max_per_s, 1'000'000);
+  EXPECT_EQ(limits.angular.brake_per_s2, 6'000'000);
+  EXPECT_DOUBLE_EQ(fastest, 1);
+  EXPECT_LE(leap, 0.0301);
+}
+
+TEST_F(BenchTest, AdvisesOnlyLimitsUnderWhichTheBaseStopsInTime) {
+  for (int trial = 0; trial < 40; ++trial) {
+    const Duration truth = (40 + random() % 160) * 1ms;
+    timeout = [&] { return truth; };
+    brakes = {2 + 4 * random.uniform(), 3.5 + 5 * random.uniform()};
+    noise = 0.005 * random.uniform();
+    odometry_period = (5 + random() % 16) * 1ms;
+    const guard::Limits limits = advised();
+    EXPECT_NEAR(limits.base.timeout / 1.0ms, truth / 1.0ms + 3, 4);
+    const double ramp_s = to_seconds(302ms - truth);
+    EXPECT_LE(limits.linear.max_per_s / 1e6, brakes[0] * ramp_s);
+    EXPECT_GE(limits.linear.max_per_s / 1e6, 0.85 * std::min(brakes[0], 4.0) * ramp_s);
+    EXPECT_LE(limits.angular.max_per_s / 1e6, brakes[1] * ramp_s);
+  }
+}
+
+TEST_F(BenchTest, BrakesABaseWithNoWatchdogBeforeItIsFast) {
+  timeout = [] { return 1h; };
+  EXPECT_THAT(complaint(), HasSubstr("must brake by itself"));
+  EXPECT_DOUBLE_EQ(fastest, 0.25);
+}
+
+TEST_F(BenchTest, RefusesATimeoutThatVaries) {
+  timeout = [&] { return (40 + random() % 60) * 1ms; };
+  EXPECT_THAT(complaint(), HasSubstr("the same to within 20"));
+}
+
+TEST_F(BenchTest, TellsWhetherABaseObeysDeadlines) {
+  claims.kind = kDeadlines;
+  timeout = [] { return 100ms; };
+  EXPECT_THAT(complaint(), HasSubstr("does not obey deadlines"));
+  reads_deadlines = true;
+  EXPECT_EQ(advised().base.timeout, 0ms);
+}
+
+TEST_F(BenchTest, TellsWhetherABaseReadsStamps) {
+  claims = {.kind = kStamped, .stamp_timeout = 40ms};
+  EXPECT_THAT(complaint(), HasSubstr("whose stamp had timed out"));
+  reads_deadlines = true;
+  lag = 9ms;
+  EXPECT_THAT(advised().base.timeout, testing::AnyOf(49ms, 50ms));
+  claims.stamp_timeout = 100ms;
+  EXPECT_THAT(advised().base.timeout, testing::AnyOf(109ms, 110ms));
+}
+
+TEST_F(BenchTest, SendsNothingWithoutConsent) {
+  answer = "y";
+  EXPECT_THAT(complaint(), HasSubstr("nothing was driven"));
+  EXPECT_EQ(lapses, Instant());
+}
+
+TEST_F(BenchTest, BrakesAtOnceWhenEnded) {
+  Instant ended = kNever;
+  wishes = [&] {
+    if (speeds[0] > 0.9) ended = std::min(ended, time);
+    return ended == kNever ? Wish::kGo : Wish::kEnd;
+  };
+  EXPECT_THAT(complaint(), HasSubstr("ended before"));
+  EXPECT_LE(time - ended, 280ms);
+}
+
+TEST_F(BenchTest, StaysOnItsFloorHoweverOftenItIsPaused) {
+  answer = "floor";
+  int pauses = 0;
+  wishes = [&] { return std::abs(speeds[0]) > 0.95 && ++pauses < 30 ? Wish::kPause : Wish::kGo; };
+  EXPECT_THAT(or_throw(run()), HasSubstr("lag_ms = 6"));
+  EXPECT_GE(pauses, 30);
+  EXPECT_LT(furthest_m, 1.4);
+}
+
+TEST_F(BenchTest, StopsForEncodersThatCountBackward) {
+  encoder_scale = -1;
+  EXPECT_THAT(complaint(), HasSubstr("check the signs"));
+  EXPECT_THAT(fastest, testing::DoubleNear(0.2, 0.05));
+}
+
+TEST_F(BenchTest, StopsWhenOdometryCeases) {
+  encoders_die_at = 0.3;
+  EXPECT_THAT(complaint(), HasSubstr("odometry ceased"));
+  EXPECT_LE(fastest, 0.5);
+}
+
+TEST_F(BenchTest, NeverLeapsAfterAStallOfItsOwn) {
+  stall = [&] { return random.chance(0.005) ? from_seconds(0.2 * random.uniform()) : 0ms; };
+  EXPECT_THAT(advised().base.timeout / 1ms, testing::AllOf(testing::Ge(48), testing::Le(62)));
+  EXPECT_LE(leap, 0.0301);
+}
+
+}  // namespace
+}  // namespace leash::bases
