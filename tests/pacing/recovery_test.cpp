@@ -38,6 +38,24 @@ TEST(Recovery, RobotsThatSeemToCrawlSendProbes) {
                              0.95);
 }
 
+// Each call was given up, so all servers seem only just too slow, and one robot has all of them.
+TEST(Recovery, APoolThatWasFarTooSlowIsSoonAllInUse) {
+  const std::string scenario = R"(
+    warmup_s = 13
+    duration_s = 1
+    relays.count = 1
+    limits = {expire_after_ms = 2000}
+    robots = [{count = 7, frame_kb = 1, trip_m = [50, 60], delay_ms = 0, sync_ms = 19},
+              {name = "slow", count = 9, frame_kb = 1, trip_m = [50, 60], camera_ms = 50}]
+    servers = [{count = 16, median_ms = 338, sigma = 0.04, tail_share = 0}]
+    faults = [{at_s = 6, for_s = 4, kind = "slow", target = "pool", factor = 4}])";
+  double fresh_share = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    fresh_share += Simulated("seed = " + std::to_string(seed) + scenario).report.fresh_share / 12;
+  }
+  EXPECT_GT(fresh_share, 0.75);
+}
+
 // The first to mend is in a call that began in a far worse spell, and cannot be cancelled.
 TEST(Recovery, OtherServersAreProbedWhileTheOnlyQuickOneIsStuck) {
   expect_fresh_on_every_seed(R"(

@@ -115,8 +115,9 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
     const bool suits =
         robot.prefers(due.model_version()) ||
         (needs_fallback && due.model_version() == robot.profile().fallback_version());
-    // No turn counts on a server that has no tier.
-    return suits && (due.tier == nullptr || pool.retries.allows(now, *due.tier, due.called()));
+    // No turn counts on a server that has no tier, or gains much from a pool that is too slow.
+    return suits && (due.tier == nullptr || pool.health.slow_spell() ||
+                     pool.retries.allows(now, *due.tier, due.called()));
   };
   for (int copies = 0; copies < kMostCopies; ++copies) {
     ServerLink* server = pool.probes.take(now, may_probe);
@@ -129,7 +130,7 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
     }
     counts.add(Event::kProbed);
     // One that is merely unused can wait for another frame.
-    if (!server->breaker.out() && !server->record.mending()) return;
+    if (!server->breaker.out() && !server->record.mending() && !server->record.given_up()) return;
   }
 }
 

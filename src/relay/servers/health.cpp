@@ -92,7 +92,9 @@ void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outc
     blame(now, server, wrong, counts ? weight_of(server, pool_, chance) : 0);
   } else if (speaks || breaker.doubted()) {
     const bool could_mend = breaker.was_wrong() ? breaker.out() : has_been_of_use(server);
-    if (could_mend && breaker.failures() >= kFailuresOfASpell) recovered_ = now;
+    const bool in_spell =
+        breaker.failures() >= kFailuresOfASpell || (slow_spell_ && server.record.given_up());
+    if (could_mend && in_spell) recovered_ = now;
     breaker.add_success(now);
   }
   pool_.time_call(now, server, job, outcome, answerable);
@@ -117,11 +119,15 @@ void Health::press_charge(Instant now, LinkId link, Instant at, const ServerLink
 
 void Health::sweep(Instant now) {
   broken_ = pool_.slots({}) > 0;
+  int lead = 0;
   for (ServerLink& server : pool_.servers()) {
     const bool bad = server.breaker.doubted() || server.breaker.out();
     server.bad_since = bad ? std::min(server.bad_since, now) : kNever;
-    if (server.serving(now)) broken_ &= seems_broken(now, server);
+    if (!server.serving(now)) continue;
+    broken_ &= seems_broken(now, server);
+    if (has_been_of_use(server)) lead += server.record.given_up() ? 1 : -1;
   }
+  slow_spell_ = lead > 0;
 }
 
 // One good answer ends suspicion, and a server that has a tier to itself sets its own standard. So

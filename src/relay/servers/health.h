@@ -40,6 +40,8 @@ class Health {
 
   // As of the last sweep, each serving server is out or has failed its last call.
   [[nodiscard]] bool broken() const { return broken_; }
+  // Most servers that have been of use gave up their last call, so their pace is not known.
+  [[nodiscard]] bool slow_spell() const { return slow_spell_; }
   // When a server last proved well after a bad spell.
   [[nodiscard]] Instant recovered() const { return recovered_; }
 
@@ -47,6 +49,7 @@ class Health {
   Pool& pool_;
   Instant recovered_ = Instant::min();
   bool broken_ = false;
+  bool slow_spell_ = false;
 };
 
 // One answer in time may have been luck.

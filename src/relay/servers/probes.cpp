@@ -69,4 +69,8 @@ bool Probes::wants_frames(Instant now) const {
   return !due_.empty() && (stuck || (stranded_ && pool_.in_use() < now - kShortestProbePeriod));
 }
 
+bool Probes::wants_any_frame(Instant now) const {
+  return pool_.health.slow_spell() && wants_frames(now);
+}
+
 }  // namespace leash::relay

@@ -27,6 +27,8 @@ class Probes {
   [[nodiscard]] bool stranded() const { return stranded_; }
   // Servers wait to be probed, and no other frames come that could be copied to them.
   [[nodiscard]] bool wants_frames(Instant now) const;
+  // Even from robots in line: by a pace that is only a guess, one turn may hold the whole pool.
+  [[nodiscard]] bool wants_any_frame(Instant now) const;
 
  private:
   [[nodiscard]] bool is_due(Instant now, const ServerLink& server) const;

@@ -29,6 +29,7 @@ bool Record::add_time(double time_s, bool given_up, double spread, int slots, in
     if (before.calls > 0 ? log_s < before.log_s : time_s < kLeastTellingS) return false;
     log_s += std::min(spread, kMostUnseen);
   }
+  given_up_ = given_up;
   const double far = kFar * spread;
   const double off = before.calls > 0 ? log_s - before.log_s : 0;
   const int side = off > far ? 1 : off < -far ? -1 : 0;

@@ -29,6 +29,8 @@ class Record {
   [[nodiscard]] std::optional<double> slow_run_s() const;
   // Its last answer was much faster than its pace.
   [[nodiscard]] bool mending() const { return run_ < 0; }
+  // Its last call was given up after its usual time, so its pace is not known.
+  [[nodiscard]] bool given_up() const { return given_up_; }
 
  private:
   Pace measured_;
@@ -36,6 +38,7 @@ class Record {
   int run_ = 0;  // Calls in a row that were far slower than its pace, or if negative, faster.
   int run_beside_ = 0;  // The calls that were running as it began.
   double run_log_s_ = 0;
+  bool given_up_ = false;
 };
 
 }  // namespace leash::relay
