@@ -81,7 +81,7 @@ void add_network(Exposition& metrics, const io::NetworkStats& network) {
               network.refused_packets);
   metrics.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
               network.over_rate_packets);
-  metrics.add("network_shed_packets_total", "Hellos and pieces of frames that found no time.",
+  metrics.add("network_shed_packets_total", "Packets that found no time, mostly of frames.",
               network.shed_packets);
   metrics.add("network_unsent_packets_total", "Datagrams that found no room or route.",
               network.unsent_packets);

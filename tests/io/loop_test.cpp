@@ -103,6 +103,22 @@ TEST(Address, ReadsAsItPrints) {
   EXPECT_FALSE(parse_address("localhost:7400"));
 }
 
+TEST(Socket, OneThatHasLongBeenBehindDropsWhatItHasNotRead) {
+  Loop loop;
+  const auto slow = open_udp(loop, "127.0.0.1:0").value();
+  const auto sender = open_udp(loop, "127.0.0.1:0").value();
+  std::vector<std::string> heard;
+  slow->set_receiver([&](const Address&, std::string_view packet) {
+    heard.emplace_back(packet);
+    loop.clock().sleep_until(loop.clock().now() + 5ms);
+  });
+  for (int i = 0; i < 200; ++i) sender->send(slow->local_address(), "stale");
+  ASSERT_TRUE(run_until(loop, [&] { return heard.size() + slow->shed_packets() == 200; }));
+  EXPECT_LT(heard.size(), 100U);
+  sender->send(slow->local_address(), "fresh");
+  EXPECT_TRUE(run_until(loop, [&] { return heard.back() == "fresh"; }));
+}
+
 TEST(Socket, APortInUseIsAnError) {
   Loop loop;
   const auto first = open_udp(loop, "127.0.0.1:0").value();

@@ -39,7 +39,35 @@ TEST(Overload, AFleetDrivesAgainWhenItsHoldIsLifted) {
                                     seed))
                   .report.metres;
   }
-  EXPECT_GT(metres, 30);
+  EXPECT_GT(metres, 150);
+}
+
+// From second 4 until second 12. The share is the mean of three seeds.
+double fresh_share_with_slow_relay(int factor, int second) {
+  double sum = 0;
+  for (const int seed : {1, 2, 3}) {
+    sum += Simulated(fmt::format(R"(
+      seed = {}
+      warmup_s = 0
+      duration_s = 14
+      limits.expire_after_ms = 1500
+      relays = {{count = 1}}
+      robots = {{count = 20, frame_kb = 4}}
+      servers = {{count = 40}}
+      faults = [{{at_s = 4, for_s = 8, kind = "slow_cpu", target = "relays", factor = {}}}])",
+                                 seed, factor))
+               .fresh_share_in(second);
+  }
+  return sum / 3;
+}
+
+// One that reads all that has come is seconds behind, and drives nobody.
+TEST(Overload, ARelayThatSuddenlySlowsStillDrivesSome) {
+  EXPECT_GT(fresh_share_with_slow_relay(220, 10), 0.05);
+}
+
+TEST(Overload, AllRobotsDriveASecondAfterItEnds) {
+  for (const int factor : {220, 600}) EXPECT_GT(fresh_share_with_slow_relay(factor, 13), 0.7);
 }
 
 }  // namespace

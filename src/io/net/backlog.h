@@ -31,6 +31,9 @@ class Backlog {
   // in every frame.
   static constexpr Duration kMaxWait = 100ms;
   static constexpr std::size_t kMaxBytes = 32 << 20;
+  // A socket that has not emptied the kernel's queue for so long drops all that is in it. That
+  // queue holds seconds of heartbeats, and none that is answered so late is of use.
+  static constexpr Duration kMaxBehind = 300ms;
 
   Backlog(const Clock& clock, std::function<void(const Arrival&)> deliver)
       : clock_(clock), deliver_(std::move(deliver)) {}

@@ -42,7 +42,7 @@ struct NetworkStats {
   std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
   std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
   std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
-  std::uint64_t shed_packets = 0;        // Hellos and pieces of frames that found no time.
+  std::uint64_t shed_packets = 0;        // That found no time: mostly hellos and pieces of frames.
   std::uint64_t unsent_packets = 0;      // They found no room or route.
   std::uint64_t incomplete_messages = 0;
   std::uint64_t unfinished_handshakes = 0;

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -19,6 +20,7 @@ namespace {
 
 // Holds one frame from each of 400 cameras that fire together.
 constexpr int kBufferBytes = 8 << 20;
+constexpr int kMostQueuedPackets = 2 * kBufferBytes / 768;
 constexpr std::size_t kBatch = 16;
 // How long the socket may read, and then work on frames, before the loop's other work gets a turn.
 constexpr Duration kReadingTurn = 300us;
@@ -84,7 +86,9 @@ class UdpSocket final : public Socket {
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   [[nodiscard]] Address local_address() const override { return bound_address(fd_.number()); }
-  [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
+  [[nodiscard]] std::uint64_t shed_packets() const override {
+    return backlog_.shed_packets() + unread_packets_;
+  }
   [[nodiscard]] std::uint64_t unsent_packets() const override { return outbox_.lost_packets(); }
 
   [[nodiscard]] Result<> check_buffer() const override {
@@ -135,10 +139,26 @@ class UdpSocket final : public Socket {
 
   void receive() {
     const Instant start = clock_.now();
-    while (read_batch() == kBatch && clock_.now() - start < kReadingTurn) backlog_.keep();
+    bool behind = read_batch() == kBatch;
+    for (; behind && clock_.now() - start < kReadingTurn; behind = read_batch() == kBatch) {
+      backlog_.keep();
+    }
+    behind_since_ = behind ? std::min(behind_since_, start) : kNever;
+    if (behind_since_ < start - Backlog::kMaxBehind) drop_unread();
     backlog_.serve(kFramesTurn);
     backlog_.keep();
-    if (!backlog_.empty()) resume_.set(start);
+    if (behind || !backlog_.empty()) resume_.set(start);
+  }
+
+  void drop_unread() {
+    behind_since_ = kNever;
+    std::array<mmsghdr, kBatch> nowhere{};
+    // In a flood the queue may never be empty.
+    for (int left = kMostQueuedPackets, count = kBatch; left > 0 && count == kBatch;
+         left -= count) {
+      count = recvmmsg(fd_.number(), nowhere.data(), kBatch, MSG_DONTWAIT, nullptr);
+      unread_packets_ += std::max(count, 0);
+    }
   }
 
   int read_batch() {
@@ -193,6 +213,8 @@ class UdpSocket final : public Socket {
   bool cuts_bursts_;  // A kernel that cannot would send a burst as one huge datagram.
   Outbox outbox_;
   Backlog backlog_;
+  Instant behind_since_ = kNever;  // Each turn since then has left packets unread.
+  std::uint64_t unread_packets_ = 0;
   Timer resume_;
   Receiver receiver_;
   // Left uncleared, so that a node pays only for the pages that packets reach.

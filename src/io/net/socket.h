@@ -26,7 +26,7 @@ class Socket {
   // Sends `burst` cut every kMaxPacketBytes. Never blocks: what cannot be sent is lost.
   virtual void send(const Address& to, std::string_view burst) = 0;
   [[nodiscard]] virtual Address local_address() const = 0;
-  // Hellos and pieces of frames that were dropped because the thread could not keep up.
+  // Dropped because the thread could not keep up. Hellos and pieces of frames go first.
   [[nodiscard]] virtual std::uint64_t shed_packets() const { return 0; }
   [[nodiscard]] virtual std::uint64_t unsent_packets() const { return 0; }
   // Fails, with the mend, if the kernel has cut the buffer for packets that come in.

@@ -141,6 +141,7 @@ class Port final : public wire::Network, private wire::Sessions {
   // While the processor is busy. As in io::Backlog, frames and hellos wait for all the rest.
   std::deque<Packet> urgent_;
   std::size_t urgent_bytes_ = 0;
+  Duration behind_since_{};  // When that queue was last empty.
   std::deque<Waiting> backlog_;
   Alarm processor_free_;
   std::unordered_map<NodeIndex, LinkId> accepted_;  // The link that each dialler has up.

@@ -1,6 +1,7 @@
 #include "relay/cluster/overload.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -10,13 +11,23 @@ namespace leash::relay {
 namespace {
 
 // Shares of its time.
+constexpr double kIdle = 0.4;
 constexpr double kComfortable = 0.7;
 constexpr double kRecovered = 0.8;
 constexpr double kOverloaded = 0.92;
-constexpr double kThrottleGainS = 0.4;
-constexpr double kHarmlessThrottleS = 0.6;
+constexpr double kHarmlessThrottleS = 0.6;  // At a pressure of 1.
+// These are for each report of its load.
+constexpr double kPressureGain = 2.0 / 3;
+constexpr double kTurnsKept = 0.9;
 // Slowly, since nodes hear of a shorter throttle only when the longer one is over.
-constexpr Duration kThrottleFall = 50ms;
+constexpr double kPressureFall = 1.0 / 12;
+constexpr double kMostPressure = 10;
+constexpr Duration kLetsGoEvery = 1min;
+constexpr Duration kRelapsesWithin = 2s;
+// Two heartbeats or offers under the longest throttle.
+constexpr Duration kLatenessIsToldFor = 4s;
+constexpr Duration kRoundTripRise = 2ms;  // With each of those.
+constexpr Duration kQueueLasts = 600ms;
 // A relay that shares its core reads as idle until it wants more than its share, and then as full.
 constexpr Duration kWaryFor = 10s;
 // Robots in their turn send most heartbeats. Under overload a slower failover is the lesser loss.
@@ -28,40 +39,57 @@ constexpr Duration kLongestOwnPeriod = 200ms;
 }  // namespace
 
 void Overload::on_load(Instant now, double busy_share, bool held) {
-  const Duration fall = shed_at_ > now - kWaryFor ? 0s : kThrottleFall;
-  const Duration step = from_seconds(kThrottleGainS * (busy_share - kComfortable));
-  // Once turns are cut, heartbeats and offers are cut in the same proportion.
-  const Duration most =
-      std::min<Duration>(from_seconds(kHarmlessThrottleS / usable_), wire::kMaxThrottle);
-  throttle_ = std::clamp<Duration>(throttle_ + std::max(step, -fall), 0s, most);
-  if (throttle_ == 0s) shed_at_.reset();
-  strained_ = step > 0s && to_seconds(throttle_) > kHarmlessThrottleS / 2;
+  const double step = kPressureGain * (busy_share - kComfortable);
   if (busy_share > kOverloaded) {
-    shed_at_ = now;
-    usable_ = std::max(0.1, usable_ * 0.9);
+    overloaded_ = now;
+    throttles_all_ = true;
+    pressure_ = std::max(std::min(1.0, 2 * pressure_ + step), pressure_ / kTurnsKept);
+    pressure_ =
+        std::clamp(pressure_, let_go_ > now - kRelapsesWithin ? let_go_of_ : 0, kMostPressure);
+  } else if (!sheds()) {
+    const double fall = overloaded_ > now - kWaryFor ? 0 : kPressureFall;
+    pressure_ = std::clamp(pressure_ + std::max(step, -fall), 0.0, 1.0);
+  } else if (busy_share < kIdle && !held && let_go_ < now - kLetsGoEvery) {
+    // Whatever took its time may have gone, and step by step its turns would take seconds to
+    // return.
+    let_go_ = now;
+    let_go_of_ = std::exchange(pressure_, 0);
   } else if (busy_share < kRecovered && !held) {
-    usable_ =
-        std::min(1.0, usable_ + 0.01 + (kRecovered - busy_share) * std::min(0.25, usable_ / 2));
+    const double more = 0.01 + (kRecovered - busy_share) * std::min(0.25, usable() / 2);
+    pressure_ = std::max(1.0, 1 / (usable() + more));
   }
+  throttles_all_ &= busy();
+  strained_ = step > 0 && pressure_ > 0.5;
+}
+
+Duration Overload::throttle() const {
+  return std::min<Duration>(from_seconds(kHarmlessThrottleS * pressure_), wire::kMaxThrottle);
 }
 
 // Links that all got the same would stay as bunched as they were within their shorter period.
 Duration Overload::throttle_for(LinkId link, bool in_turn) const {
-  if (throttle_ == 0s || (in_turn && !shed_at_)) return 0s;
-  const double all_s = to_seconds(throttle_);
+  if (!busy() || (in_turn && !throttles_all_)) return 0s;
+  const double all_s = to_seconds(throttle());
   const double less_s = std::min(all_s, kHarmlessThrottleS) *
                         (1 - Random(static_cast<std::uint64_t>(link)).uniform(0.7, 1));
   return from_seconds((all_s - less_s) * (in_turn ? kThrottleInTurn : 1));
 }
 
 Duration Overload::stretch(Duration usual) const {
-  if (throttle_ == 0s) return usual;
-  return std::min(from_seconds(to_seconds(usual + throttle_ / kOwnThrottleIn) / usable_),
+  if (!busy()) return usual;
+  return std::min(from_seconds(to_seconds(usual + throttle() / kOwnThrottleIn) / usable()),
                   kLongestOwnPeriod);
 }
 
 bool Overload::turns_away(const std::string& robot) const {
-  return sheds() && Random(stable_hash(robot)).uniform() > usable_;
+  return sheds() && Random(stable_hash(robot)).uniform() > usable();
 }
+
+Duration Overload::round_trip(Instant now, Duration stated, Duration known) const {
+  if (known == 0s || overloaded_ < now - kLatenessIsToldFor) return stated;
+  return std::min(stated, known + kRoundTripRise);
+}
+
+bool Overload::is_late(Instant now) const { return overloaded_ > now - kQueueLasts; }
 
 }  // namespace leash::relay

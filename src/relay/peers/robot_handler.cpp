@@ -34,7 +34,7 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
   parts_.marshal.on_frame(robot, message.frame());
   parts_.counts.add(Event::kFrameReceived);
   if (robot.on_frame(now, *message.mutable_frame())) {
-    parts_.scheduler.on_frame(now, robot);
+    parts_.scheduler.on_frame(now, robot, parts_.overload.is_late(now));
   } else {
     parts_.counts.add(Event::kFrameRefused);
     if (robot.has_news()) echo(robot, true);
@@ -47,6 +47,8 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
   const std::uint32_t instruction = robot.last().instruction();
   const bool doubted = robot.last().doubts() && robot.heard() > now - kDoubtLasts;
   parts_.marshal.on_heartbeat(now, robot, beat);
+  beat.mutable_profile()->set_round_trip_us(wire::to_wire(parts_.overload.round_trip(
+      now, Duration(beat.profile().round_trip_us()), Duration(robot.profile().round_trip_us()))));
   if (!robot.on_heartbeat(now, beat)) return false;
   if (robot.last().doubts() && !doubted) on_doubt(now, robot.last().primary());
   if (robot.last().has_sign_off()) parts_.fleet.on_sign_off(now, robot);

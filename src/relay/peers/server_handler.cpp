@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/time.h"
+#include "wire/stamp.h"
 #include "wire/throttle.h"
 
 namespace leash::relay {
@@ -71,6 +73,10 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   }
   // Another cell's pinned robots have only these few slots, and need them between their frames.
   if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
+  if (offer.has_path_us()) {
+    offer.set_path_us(wire::to_wire(
+        parts_.overload.round_trip(now, Duration(offer.path_us()), from_seconds(server.path_s()))));
+  }
   if (!parts_.pool.on_offer(now, server, offer)) return;
   if (server.is_shadow())
     return parts_.shadows.on_offer(server, cleared ? offer.shadow_slots() : 0);

@@ -158,7 +158,7 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
                 (named ? kPacketsWithAFrame * kSmallPacketS : 0);
 }
 
-void Airtime::on_frame(Instant now, RobotLink& robot) {
+void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   OnAir& air = robot.air;
   // Its air has been spent.
   if (air.asked && robot.turn &&
@@ -168,6 +168,7 @@ void Airtime::on_frame(Instant now, RobotLink& robot) {
   const double delay_s = delay_of(now, air, robot.held.sent_s);
   Resource& cell = air.cell->air;
   cell.on_carried(air.frame_s);
+  if (read_late) return;
   if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
   const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
   cell.on_delay(delay_s - kRealAir * air.frame_s,

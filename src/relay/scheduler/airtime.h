@@ -53,7 +53,7 @@ struct RadioCell {
 class Airtime {
  public:
   void on_heartbeat(Instant now, RobotLink& robot);
-  static void on_frame(Instant now, RobotLink& robot);
+  static void on_frame(Instant now, RobotLink& robot, bool read_late = false);
   void on_offer(const ServerLink& server);
   void on_answer(const RobotLink& robot, const Job& job);
   // Corrects each cell's capacity, and divides it among its robots by weight.

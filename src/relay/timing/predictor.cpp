@@ -43,6 +43,8 @@ const Cruises& Predictor::predict(Instant now, const RobotTiming& robot, const S
   return entry->second;
 }
 
-void Predictor::refill() { budget_ = std::min(kMostSaved, budget_ + kCruisesEachTurn); }
+void Predictor::refill(double share) {
+  budget_ = std::min(kMostSaved, budget_ + share * kCruisesEachTurn);
+}
 
 }  // namespace leash::relay

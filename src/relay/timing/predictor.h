@@ -18,8 +18,8 @@ class Predictor {
   const Cruises& predict(Instant now, const RobotTiming& robot, const Service& service,
                          bool denser_too);
 
-  // A turn of the loop has passed.
-  void refill();
+  // A turn of the loop has passed, in a relay that has the time for that `share` of its work.
+  void refill(double share = 1);
   // An `urgent` prediction may borrow from later turns.
   [[nodiscard]] bool can_afford(bool urgent) const { return budget_ > (urgent ? -kMostSaved : 0); }
   // The cruises that it has worked out so far.
