@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "leash/pixels.h"
 #include "leash/task_status.h"
 
 namespace leash {
@@ -177,6 +178,14 @@ class Robot {
   // From one of the config's `cameras`. A frame is sent with a new image from each, and its plan is
   // only as fresh as the oldest.
   void add_view(std::string camera, RobotClock::time_point captured, std::string jpeg);
+  // These two copy the pixels, which the robot then scales and encodes as its config's [pixels]
+  // says. They throw std::invalid_argument, saying what to mend, if the sizes do not fit together.
+  void add_frame(RobotClock::time_point captured, const Pixels& pixels,
+                 std::vector<float> state = {});
+  void add_view(std::string camera, RobotClock::time_point captured, const Pixels& pixels);
+  // Logs the note's first 200 bytes, and keeps every frame from 20 s before until 10 s after, as a
+  // halt does. See docs/incidents.md.
+  void mark(std::string note = {});
 
   // Drops every other task, and ends the plan that is driving, even if the instruction is the same.
   // An empty one parks the robot.

@@ -3,8 +3,10 @@
 #include <boost/algorithm/hex.hpp>
 #include <tuple>
 
+#include "archive/clip_intake.h"
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
+#include "log/clips.h"
 #include "log/history.h"
 #include "log/old_formats.h"
 #include "log/reader.h"
@@ -46,6 +48,7 @@ Result<Reply::Kind> Intake::take(const Request& request) {
 
 Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_.reset();
+  if (log::parse_clip({offer.name()})) return take_clip(disk_, offer);
   if (const Result<> valid = retention::check_segment({offer.name(), offer.bytes()}); !valid) {
     return fail("cannot take a file: {}", valid.error().message);
   }

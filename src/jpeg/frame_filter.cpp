@@ -10,6 +10,15 @@ namespace {
 constexpr std::size_t kFramesKept = 8;
 constexpr std::size_t kLikenessesKept = 1024;
 constexpr std::size_t kTraceBytes = 64;
+constexpr std::string_view kStuck = "it repeats an earlier frame, so the camera is stuck";
+constexpr std::string_view kTorn =
+    "it holds the bytes of an earlier frame, so it is torn or stuck, or has a fixed banner";
+
+Result<bool> refuse(std::string_view why) {
+  return fail(
+      R"({}. If the camera has no noise, write camera = "rendered", or name a view in rendered_cameras)",
+      why);
+}
 
 template <typename T>
 void keep(std::deque<T>& kept, std::size_t most, T newest) {
@@ -34,16 +43,12 @@ bool FrameFilter::share_a_trace(const Data& one, const Data& other) {
 
 // Refused frames are not kept, or copies of a torn one would push out the frame that shows it.
 Result<bool> FrameFilter::compare(Data data) {
-  constexpr std::string_view kMend =
-      R"(If the camera has no noise, write camera = "rendered", or name a view in rendered_cameras)";
   Likeness likeness(data.bytes);
   if (std::ranges::any_of(seen_, [&](const Likeness& old) { return likeness.resembles(old); })) {
-    return fail("it repeats an earlier frame, so the camera is stuck. {}", kMend);
+    return refuse(kStuck);
   }
   if (std::ranges::any_of(earlier_, [&](const Data& old) { return share_a_trace(data, old); })) {
-    return fail(
-        "it holds the bytes of an earlier frame, so it is torn or stuck, or has a fixed banner. {}",
-        kMend);
+    return refuse(kTorn);
   }
   keep(seen_, kLikenessesKept, std::move(likeness));
   keep(earlier_, kFramesKept, std::move(data));
@@ -64,6 +69,19 @@ Result<bool> FrameFilter::clean(std::string& frame) {
   }
   if (usable && picture) frame = picture->file();
   return usable;
+}
+
+Result<bool> FrameFilter::check(const Raw& raw) {
+  if (camera_ == Camera::kRendered) return true;
+  const RowPrint print(raw);
+  if (std::ranges::any_of(seen_raw_, [&](const RowPrint& old) { return print.resembles(old); })) {
+    return refuse(kStuck);
+  }
+  for (std::size_t age = 1; age <= std::min(kFramesKept, seen_raw_.size()); ++age) {
+    if (print.rows_shared_with(seen_raw_[seen_raw_.size() - age]) > 0) return refuse(kTorn);
+  }
+  keep(seen_raw_, kLikenessesKept, print);
+  return seen_raw_.size() > 1;
 }
 
 }  // namespace leash::jpeg

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "jpeg/likeness.h"
 #include "jpeg/picture.h"
+#include "jpeg/row_print.h"
 
 namespace leash::jpeg {
 
@@ -28,6 +29,8 @@ class FrameFilter {
   // a sensor gave before, as only the robot can know. False for a sensor's first frame, which may
   // be the one that it has been stuck on for hours. Bytes that are no JPEG are left as they are.
   Result<bool> clean(std::string& frame);
+  // Likewise, by the pixels: a frozen picture would give a new JPEG at each new quality.
+  Result<bool> check(const Raw& raw);
 
  private:
   // A picture's coded data, and where in the camera's buffer that lay.
@@ -43,6 +46,7 @@ class FrameFilter {
   Effort effort_;
   std::deque<Data> earlier_;
   std::deque<Likeness> seen_;  // They reach further back.
+  std::deque<RowPrint> seen_raw_;
 };
 
 }  // namespace leash::jpeg

@@ -9,6 +9,7 @@
 #include <future>
 #include <mutex>
 #include <set>
+#include <stdexcept>
 #include <thread>
 #include <utility>
 
@@ -41,6 +42,12 @@ host::Task inner(Task task) {
           std::move(task.name)};
 }
 
+host::Picture copy_of(const Pixels& pixels) {
+  Result<jpeg::SharedRaw> raw = jpeg::copy_pixels(pixels);
+  if (!raw) throw std::invalid_argument(raw.error().message);
+  return {{}, *std::move(raw)};
+}
+
 }  // namespace
 
 // There is one way down: brake and end the log, let the callbacks finish, and only then free what
@@ -53,7 +60,7 @@ class Robot::Impl : public host::Unforked {
         voice(notices ? notices->voice() : host::Voice{}),
         base(loop, setup, voice,
              [this](const bases::Reckoning& now) {
-               robot.base().add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
+               robot.add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
              }),
         robot(loop, setup.config, base, voice),
         stopped(std::async(std::launch::async, [this]() noexcept {
@@ -176,14 +183,25 @@ Robot::~Robot() {
 }
 
 void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state) {
-  impl_->robot.add_frame(Instant(captured.time_since_epoch()), std::move(jpeg), std::move(state));
+  impl_->robot.add_frame(Instant(captured.time_since_epoch()), {std::move(jpeg)}, std::move(state));
 }
 
 void Robot::set_instruction(std::string text) { set_task({std::move(text)}); }
 
 void Robot::add_view(std::string camera, RobotClock::time_point captured, std::string jpeg) {
-  impl_->robot.add_view(std::move(camera), Instant(captured.time_since_epoch()), std::move(jpeg));
+  impl_->robot.add_view(std::move(camera), Instant(captured.time_since_epoch()), {std::move(jpeg)});
 }
+
+void Robot::add_frame(RobotClock::time_point captured, const Pixels& pixels,
+                      std::vector<float> state) {
+  impl_->robot.add_frame(Instant(captured.time_since_epoch()), copy_of(pixels), std::move(state));
+}
+
+void Robot::add_view(std::string camera, RobotClock::time_point captured, const Pixels& pixels) {
+  impl_->robot.add_view(std::move(camera), Instant(captured.time_since_epoch()), copy_of(pixels));
+}
+
+void Robot::mark(std::string note) { impl_->robot.mark(std::move(note)); }
 
 TaskId Robot::set_task(Task task) { return impl_->robot.set_task(inner(std::move(task))); }
 
@@ -249,7 +267,7 @@ void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, dou
   if (impl_->base.keeper) return;
   if (impl_->base.descriptor)
     impl_->base.descriptor->add_odometry(measured, linear_m_s, angular_rad_s);
-  impl_->robot.base().add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+  impl_->robot.add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
 }
 
 std::optional<Odometry> Robot::odometry() const {

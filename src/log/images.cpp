@@ -14,8 +14,6 @@ constexpr std::uint64_t kFiles = 8;
 constexpr std::uint64_t kSmallestFileBytes = 4096;
 // With less than this the robot is about to halt, so the newest file goes too.
 constexpr std::uint64_t kLastRoomBytes = 400'000;
-// What ext4 adds to a sync of a file that has grown, as bench/card_writes.py shows.
-constexpr std::uint64_t kBytesForSync = 32'000;
 constexpr std::string_view kImageExtension = ".leashimg";
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {

@@ -16,6 +16,8 @@ namespace leash::log {
 
 // A file, an eighth of the ring, must hold the largest frame.
 inline constexpr std::uint64_t kMinRingBytes = 8'000'000;
+// What ext4 adds to a sync of a file that has grown, as bench/card_writes.py shows.
+inline constexpr std::uint64_t kBytesForSync = 32'000;
 
 // One thread at a time uses it.
 class ImageRing {

@@ -34,7 +34,8 @@ void RecapKeeper::add(Batch batch) {
     const Record& old = entry.second;
     const bool can_never_start = old.has_schedule() && old.schedule().id() != running_schedule_ &&
                                  old.schedule().first_tick() < batch.ticks_run();
-    return can_never_start || old.has_refusals() || old.has_done() || old.has_stop();
+    return can_never_start || old.has_refusals() || old.has_done() || old.has_stop() ||
+           old.has_track() || old.has_marked();
   });
 }
 

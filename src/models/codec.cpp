@@ -6,9 +6,9 @@
 #include <jpeglib.h>
 
 #include <array>
-#include <cassert>
 #include <csetjmp>
-#include <cstdlib>
+
+#include "jpeg/encoder.h"
 
 namespace leash::models {
 namespace {
@@ -86,31 +86,7 @@ Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
 }
 
 std::string encode_jpeg(std::string_view rgb, int width, int height, int quality) {
-  assert(rgb.size() == (Size{width, height}.pixels() * 3));
-  jpeg_error_mgr errors{};
-  jpeg_compress_struct state{};
-  state.err = jpeg_std_error(&errors);
-  jpeg_create_compress(&state);
-  unsigned char* bytes = nullptr;
-  unsigned long size = 0;
-  jpeg_mem_dest(&state, &bytes, &size);
-  state.image_width = width;
-  state.image_height = height;
-  state.input_components = 3;
-  state.in_color_space = JCS_RGB;
-  jpeg_set_defaults(&state);
-  jpeg_set_quality(&state, quality, TRUE);
-  jpeg_start_compress(&state, TRUE);
-  while (state.next_scanline < state.image_height) {
-    const char* row = &rgb[std::size_t{state.next_scanline} * width * 3];
-    auto* samples = reinterpret_cast<JSAMPROW>(const_cast<char*>(row));
-    jpeg_write_scanlines(&state, &samples, 1);
-  }
-  jpeg_finish_compress(&state);
-  jpeg_destroy_compress(&state);
-  std::string jpeg(reinterpret_cast<const char*>(bytes), size);
-  std::free(bytes);
-  return jpeg;
+  return jpeg::encode_rgb(rgb, width, height, quality);
 }
 
 }  // namespace leash::models

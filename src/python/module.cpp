@@ -148,8 +148,11 @@ void bind_robot(py::module_& module) {
       .def("close", &RunningRobot::close)
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](RunningRobot& self, const py::args&) { self.close(); })
-      .def("add_frame", &RunningRobot::add_frame, "captured"_a, "jpeg"_a, "state"_a = py::tuple())
-      .def("add_view", &RunningRobot::add_view, "camera"_a, "captured"_a, "jpeg"_a)
+      .def("add_frame", &RunningRobot::add_frame, "captured"_a, "jpeg"_a, "state"_a = py::tuple(),
+           py::kw_only(), "format"_a = py::none())
+      .def("add_view", &RunningRobot::add_view, "camera"_a, "captured"_a, "jpeg"_a, py::kw_only(),
+           "format"_a = py::none())
+      .def("mark", forward(&Robot::mark), "note"_a = "")
       .def("odometry", &RunningRobot::odometry)
       .def("add_odometry", &RunningRobot::add_odometry, "measured"_a, "linear_m_s"_a,
            "angular_rad_s"_a)

@@ -49,9 +49,10 @@ class RunningRobot {
   // Throws std::runtime_error once it is closed, but not yet for callbacks while it brakes.
   [[nodiscard]] Robot& robot();
   // A sensor's thread often outlives the robot by a moment, so these four then do nothing.
-  void add_frame(RobotClock::time_point captured, const pybind11::buffer& jpeg,
-                 std::vector<float> state);
-  void add_view(std::string camera, RobotClock::time_point captured, const pybind11::buffer& jpeg);
+  void add_frame(RobotClock::time_point captured, const pybind11::buffer& picture,
+                 std::vector<float> state, const std::optional<std::string>& format);
+  void add_view(std::string camera, RobotClock::time_point captured,
+                const pybind11::buffer& picture, const std::optional<std::string>& format);
   [[nodiscard]] std::optional<Odometry> odometry() const;
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 

@@ -1,1 +1,1 @@
-leash_library(retention leash_log leash_net)
+leash_library(retention leash_jpeg leash_log leash_net)

@@ -30,6 +30,29 @@ constexpr std::string_view kEndUnsent = "the log's end stays on the robot until 
 constexpr double kWarnAtHours = 48;
 // An archive that is restored from a backup gets the days since from its robots.
 constexpr int kDaysBesideArchive = 7;
+// What an exit gives to clips, once to write them and once to send them.
+constexpr Duration kClipsAtExit = 2s;
+
+// Clips take their wear out of the images' budget, so that one figure still bounds all pictures.
+void read_clip_settings(config::Table log, CustodySettings& settings) {
+  ClipSettings& clips = settings.clips;
+  // Whoever keeps no images has not asked for these either.
+  clips.disk_bytes =
+      1'000'000 * log.integer("clips_mb", settings.image_bytes == 0 ? 0 : 256, {0, 1e5});
+  if (clips.disk_bytes != 0 && clips.disk_bytes < log::kMinClipsBytes) {
+    log.refuse("clips_mb",
+               fmt::format("must be 0 or at least {}", log::kMinClipsBytes / 1'000'000));
+  }
+  clips.memory_bytes = static_cast<std::uint64_t>(
+      1e6 * log.number("clip_memory_mb", static_cast<double>(clips.memory_bytes) / 1e6, {2, 1e3}));
+  const double usual = std::min(clips.bytes_a_day, settings.image_bytes_a_day / 4);
+  clips.bytes_a_day = 1e9 * log.number("clips_gb_a_day", usual / 1e9, {0.001, 1e4});
+  if (clips.bytes_a_day >= settings.image_bytes_a_day) {
+    log.refuse("clips_gb_a_day", "is a part of images_gb_a_day, so it must be less than that");
+  } else if (clips.disk_bytes > 0) {
+    settings.image_bytes_a_day -= clips.bytes_a_day;
+  }
+}
 
 }  // namespace
 
@@ -55,18 +78,24 @@ CustodySettings read_custody_settings(config::Table log) {
   if (log.has("images_gb_a_day")) {
     settings.image_bytes_a_day = 1e9 * log.number("images_gb_a_day", 1, {0.01, 1e4});
   }
+  read_clip_settings(log, settings);
   return settings;
 }
 
 std::string describe(const CustodySettings& settings) {
   const std::string archived =
       fmt::format(" and only once the archive at {} has confirmed them", settings.archive);
-  const std::string budget =
-      fmt::format(", which take {:g} GB of writes a day at most", settings.image_bytes_a_day / 1e9);
-  return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images{}",
+  const bool has_clips = settings.clips.disk_bytes > 0;
+  const std::string budget = fmt::format(
+      ", which{} take {:g} GB of writes a day at most", has_clips ? " with clips" : "",
+      (settings.image_bytes_a_day + (has_clips ? settings.clips.bytes_a_day : 0)) / 1e9);
+  const std::string clips =
+      fmt::format("\n  keeps {} MB of clips, which take {:g} GB of writes a day at most",
+                  settings.clips.disk_bytes / 1'000'000, settings.clips.bytes_a_day / 1e9);
+  return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images{}{}",
                      settings.keep.count(), settings.archive.empty() ? "" : archived,
                      settings.image_bytes / 1'000'000,
-                     std::isinf(settings.image_bytes_a_day) ? "" : budget);
+                     std::isinf(settings.image_bytes_a_day) ? "" : budget, has_clips ? clips : "");
 }
 
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
@@ -101,10 +130,15 @@ Custodian::Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::
       settings_(std::move(settings)),
       key_(std::move(key)),
       warnings_(std::move(warn)),
+      clips_(settings_.clips.disk_bytes == 0
+                 ? nullptr
+                 : std::make_unique<ClipThread>(disk, boot, settings_.clips,
+                                                std::bind_front(&Custodian::warn, this))),
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
 void Custodian::begin_last_call() {
+  if (clips_) clips_->end();
   const std::lock_guard lock(mutex_);
   if (settings_.archive.empty() || phase_ != Phase::kRunning) return;
   phase_ = Phase::kFinishing;
@@ -114,6 +148,7 @@ void Custodian::begin_last_call() {
 
 void Custodian::finish() {
   begin_last_call();
+  if (clips_) clips_->await_end(kClipsAtExit);
   std::unique_lock lock(mutex_);
   const auto is_over = [this] { return phase_ != Phase::kFinishing; };
   if (phase_changed_.wait_until(lock, last_call_ends_, is_over)) return;
@@ -129,6 +164,14 @@ void Custodian::keep_image(log::Image image) {
   if (images_.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
   images_.push_back(std::move(image));
   images_came_.notify_one();
+}
+
+void Custodian::film(Shot shot) {
+  if (clips_) clips_->add(std::move(shot));
+}
+
+void Custodian::keep_clip(Incident incident) {
+  if (clips_) clips_->begin(std::move(incident));
 }
 
 void Custodian::set_key(const io::NodeKey& key) {
@@ -172,6 +215,7 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   double told_hours = -1;
   std::unique_lock lock(mutex_);
   Archiver archiver(disk_, boot_, settings_.keep, key_.claim.identity.name);
+  ClipSender clip_sender(disk_);
   while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
     const bool is_last = phase_ == Phase::kFinishing;
@@ -181,6 +225,7 @@ void Custodian::archive_segments(const std::stop_token& stop) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
     }
     const Result<> tended = archiver.run(link.get(), is_last);
+    const bool has_more = link && !link->has_failed() && send_clips(clip_sender, *link, is_last);
     link.reset();
     if (!tended && !stop.stop_requested()) {
       warn(fmt::format("{}: {}", is_last ? kEndUnsent : "old logs are piling up",
@@ -204,10 +249,24 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     lock.lock();
     if (is_last) phase_ = Phase::kFinished;
     phase_changed_.notify_all();
+    if (has_more) continue;
     // Robots that started together should not all call together.
     const Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
     phase_changed_.wait_for(lock, stop, pause, [this] { return phase_ != Phase::kRunning; });
   }
+}
+
+// For one period at most, so that the log's next records never wait for a whole clip.
+bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last) {
+  if (is_last && clips_) clips_->await_end(kClipsAtExit);
+  const Instant until = io::system_clock().now() + (is_last ? kClipsAtExit : settings_.period);
+  const Result<bool> has_more = sender.run(link, [&] {
+    const std::lock_guard lock(mutex_);
+    return io::system_clock().now() < until && (is_last || phase_ == Phase::kRunning);
+  });
+  if (!has_more) warn("a clip is not in the archive: " + has_more.error().message);
+  if (is_last && has_more.value_or(false)) warn("a clip stays on the robot until its next start");
+  return has_more.value_or(false);
 }
 
 void Custodian::warn(const std::string& sentence) {

@@ -1,4 +1,4 @@
-// All that a robot does with its log besides writing it: images, the archive, and deleting.
+// All that a robot does with its log besides writing it: images, clips, the archive, and deleting.
 #pragma once
 
 #include <cmath>
@@ -15,6 +15,8 @@
 #include "io/warnings.h"
 #include "keys/keys.h"
 #include "log/record.pb.h"
+#include "retention/clip_sender.h"
+#include "retention/clip_thread.h"
 
 namespace leash::retention {
 
@@ -33,6 +35,7 @@ struct CustodySettings {
   // Between calls, give or take half. So even with one that fails, the archive is a minute behind.
   Duration period = 20s;
   Duration last_call_within = 10s;
+  ClipSettings clips;
 };
 
 // From the config's [log] table, which must name an archive, the days to keep, or both.
@@ -59,11 +62,15 @@ class Custodian {
   void finish();
   // If the disk has fallen behind, the image is dropped.
   void keep_image(log::Image image);
+  // As in ClipThread. They do nothing if clips are off.
+  void film(Shot shot);
+  void keep_clip(Incident incident);
   void set_key(const io::NodeKey& key);
 
  private:
   void write_images(const std::stop_token& stop);
   void archive_segments(const std::stop_token& stop);
+  bool send_clips(ClipSender& sender, ArchiveLink& link, bool is_last);
   void warn(const std::string& sentence);
 
   io::Disk& disk_;
@@ -81,6 +88,7 @@ class Custodian {
   io::NodeKey key_;
   io::Warnings warnings_;
 
+  std::unique_ptr<ClipThread> clips_;
   std::jthread image_thread_;
   std::jthread segment_thread_;
 };

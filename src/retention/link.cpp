@@ -20,9 +20,11 @@ class TlsLink final : public ArchiveLink {
 
   Result<Reply::Kind> ask(const Request& request) override {
     return exchange(request.SerializeAsString()).map_error([&](const Error& error) {
+      has_failed_ = true;
       return Error{fmt::format("the archive at {}: {}", address_, error.message)};
     });
   }
+  [[nodiscard]] bool has_failed() const override { return has_failed_; }
 
  private:
   // Starts something on the loop, and runs the loop until that is done.
@@ -71,6 +73,7 @@ class TlsLink final : public ArchiveLink {
   std::string address_;
   io::NodeKey key_;
   double bytes_per_s_;
+  bool has_failed_ = false;
   io::Loop loop_;
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;

@@ -16,6 +16,7 @@ class ArchiveLink {
 
   // Blocks. A refusal is an error too. After any error the ArchiveLink must be used no more.
   virtual Result<Reply::Kind> ask(const Request& request) = 0;
+  [[nodiscard]] virtual bool has_failed() const { return false; }
 };
 
 // Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.

@@ -27,6 +27,8 @@ struct CameraFrame {
   std::span<const float> state;
   std::span<const std::string_view> past_images;  // Oldest first.
   std::span<const View> views;
+  // Above 0: some images were not encoded, and would take about so much. The frame is not sent.
+  std::size_t unencoded_bytes = 0;
 };
 
 class FrameSender {
@@ -49,7 +51,10 @@ class FrameSender {
 
   // Heartbeats pass, and for some time nothing larger has.
   [[nodiscard]] bool loses_everything(Instant now) const { return losses_.loses_everything(now); }
-  [[nodiscard]] std::size_t last_bytes() const { return last_frame_.frame().observation().size(); }
+  [[nodiscard]] const std::string& last_observation() const {
+    return last_frame_.frame().observation();
+  }
+  [[nodiscard]] std::size_t last_bytes() const { return last_observation().size(); }
 
  private:
   [[nodiscard]] bool has_room(Instant now, const RelayLink& relay) const;

@@ -46,7 +46,7 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
   if (kind == log::Record::kInstruction || kind == log::Record::kPin ||
       kind == log::Record::kOrders || kind == log::Record::kSpeedLimit ||
-      kind == log::Record::kPriority) {
+      kind == log::Record::kPriority || kind == log::Record::kMarked) {
     prompt(now);
   }
   const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;
@@ -82,6 +82,13 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   if (reason != log::Hindrance::NONE && !closed_ && !failing_) {
     due_ = std::min(due_, now + kRidesWithin);
   }
+}
+
+void LogFeed::note_track(Instant now, log::Track track, bool soon) {
+  // While the disk is out, the room is for what explains a stop.
+  if (closed_ || records_.size() >= kCrowd / 2) return;
+  *new_record(now).mutable_track() = std::move(track);
+  if (soon) due_ = std::min(due_, now + kNoteWithin);
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {

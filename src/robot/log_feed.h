@@ -30,6 +30,8 @@ class LogFeed {
   log::Record& note(Instant now, log::Record::BodyCase kind);
   void note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
                       std::string_view restraints = {});
+  // Unless it is wanted `soon`, it waits for whichever batch comes next.
+  void note_track(Instant now, log::Track track, bool soon);
   void count(Instant now, guard::Refusal refusal);
   // Call it on each tick. It logs a step of the wall clock.
   void watch_clock(Instant now);

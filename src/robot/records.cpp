@@ -74,6 +74,7 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   out.set_step_us(plan.step_us());
   *out.mutable_steps() = steps_of(plan);
   out.set_slowed(plan.slowed());
+  *out.mutable_onset() = plan.onset();
   out.set_slack_us(static_cast<std::uint32_t>(schedule.margins.slack.count()));
   out.set_lapse_us(static_cast<std::uint32_t>(schedule.margins.lapse.count()));
   out.set_blend_us(static_cast<std::uint32_t>(schedule.blend.count()));

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/try.h"
 #include "ros/image_format.h"
 
 namespace leash::ros {
@@ -13,11 +14,25 @@ constexpr Duration kReviewPeriod = 3s;
 // A long route then costs one list, and not one for each task.
 constexpr Duration kListDelay = 50ms;
 constexpr Duration kLastStatusWait = 5s;
+constexpr int kMostWaitingImages = 16;
 
 // What stays the same for as long as a trouble does.
 std::string without_figures(std::string sentence) {
   std::erase_if(sentence, [](char c) { return c == '-' || (c >= '0' && c <= '9'); });
   return sentence;
+}
+
+Result<host::Picture> picture_of(const CompressedImage& image) {
+  std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
+  if (const auto fault = find_image_fault(image.format, bytes)) return fail("{}", *fault);
+  return host::Picture{std::move(bytes)};
+}
+
+Result<host::Picture> picture_of(const RawImage& image) {
+  const Pixels pixels(image.data._buffer, image.data._length, static_cast<int>(image.width),
+                      static_cast<int>(image.height), TRY(find_pixel_format(image.encoding)),
+                      image.step);
+  return jpeg::copy_pixels(pixels).map([](const auto& raw) { return host::Picture{{}, raw}; });
 }
 
 BaseState state_of(const Odometry& odometry) {
@@ -60,9 +75,9 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       connection_(loop, config_.ros, orders_, voice,
                   {std::bind_front(&Bridge::on_open, this), [this] { base_.set_writer(nullptr); },
                    [this] { base_.on_node(); }}) {
-  cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image}});
+  cameras_.emplace_back("", loop.clock(), config_.ros.image);
   for (const auto& [name, topic] : config_.ros.views) {
-    cameras_.push_back({name, StampClock(loop.clock()), {topic}});
+    cameras_.emplace_back(name, loop.clock(), topic);
   }
   robot_.on_answer([this, &loop](const host::Answer& answer) {
     loop.post([this, answer] {
@@ -99,14 +114,21 @@ void Bridge::on_open(Session& session) {
 
 void Bridge::subscribe_to_sensors(Participant& dds) {
   for (Camera& camera : cameras_) {
-    const auto take_image = [this, &camera](const CompressedImage& image, Origin) {
-      std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
-      loop_.post([this, &camera, stamp = stamp_of(image.header), format = std::string(image.format),
-                  bytes = std::move(bytes)]() mutable {
-        on_image(camera, stamp, format, std::move(bytes));
-      });
+    const auto take_image = [this, &camera](const auto& image, Origin) {
+      // While the loop is held up, raw images would soon fill the memory.
+      if (camera.waiting == kMostWaitingImages) return;
+      ++camera.waiting;
+      loop_.post(
+          [this, &camera, stamp = stamp_of(image.header), picture = picture_of(image)]() mutable {
+            --camera.waiting;
+            on_image(camera, stamp, std::move(picture));
+          });
     };
-    dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
+    if (config_.ros.is_raw(camera.health.topic)) {
+      dds.read(camera.health.topic, kRawImage, QosLevel::kBestEffort, take_image);
+    } else {
+      dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
+    }
   }
   if (config_.robot.vda5050) {
     const auto take_battery = [this](const BatteryState& battery, Origin) {
@@ -174,6 +196,8 @@ void Bridge::subscribe_to_orders(Session& session) {
   };
   session.reliable.read(settings.release, kString, QosLevel::kReliable, take_release);
   session.best_effort.read(settings.release, kString, QosLevel::kBestEffort, take_release);
+  session.reliable.read(settings.mark, kString, QosLevel::kReliable,
+                        [this](const String& note, Origin) { robot_.mark(note.data); });
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
   session.reliable.read(
       settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin origin) {
@@ -192,19 +216,18 @@ void Bridge::tell_list() {
   if (session()) session()->list.say(dispatch_.list());
 }
 
-void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
-                      std::string image) {
+void Bridge::on_image(Camera& camera, WallTime stamp, Result<host::Picture> picture) {
   const std::optional<Instant> stamped = camera.clock.convert(stamp);
-  if (auto fault = stamped ? find_image_fault(format, image) : bad_stamp(stamp)) {
-    camera.health.trouble = *std::move(fault);
+  if (!stamped || !picture) {
+    camera.health.trouble = stamped ? picture.error().message : bad_stamp(stamp);
     return;
   }
   camera.health.well = true;
   const Instant captured = *stamped - config_.ros.image_stamp_lag;
-  if (!camera.name.empty()) return robot_.add_view(camera.name, captured, std::move(image));
+  if (!camera.name.empty()) return robot_.add_view(camera.name, captured, *std::move(picture));
   const std::optional<BaseState> state = track_.at(captured);
   if (!state || !base_listens()) return;
-  robot_.add_frame(captured, std::move(image), {state->begin(), state->end()});
+  robot_.add_frame(captured, *std::move(picture), {state->begin(), state->end()});
 }
 
 void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
@@ -217,13 +240,14 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
   base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
-  if (!keeper_) robot_.base().add_odometry(*measured, state[3], state[4]);
+  if (!keeper_) robot_.add_odometry(*measured, state[3], state[4]);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;
   }
   odometry_health_.well = true;
   track_.add(*measured, state);
+  robot_.add_pose(*measured, state);
 }
 
 std::unique_ptr<bases::DeployedKeeper> Bridge::meet_keeper() {
@@ -234,13 +258,14 @@ std::unique_ptr<bases::DeployedKeeper> Bridge::meet_keeper() {
 }
 
 void Bridge::on_keepers_odometry(const bases::Reckoning& now) {
-  robot_.base().add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
+  robot_.add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
   if (!config_.ros.odometry.empty()) return;
   for (Camera& camera : cameras_) camera.clock.watch();
   BaseState state{};
   std::ranges::copy(std::array{now.x_m, now.y_m, now.yaw_rad, now.linear_m_s, now.angular_rad_s},
                     state.begin());
   track_.add(now.measured, state);
+  robot_.add_pose(now.measured, state);
 }
 
 bool Bridge::base_listens() const {

@@ -1,6 +1,7 @@
 // A robot whose camera, odometry, tasks, stops and motors are ROS 2 topics.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <string>
@@ -38,9 +39,13 @@ class Bridge {
   };
 
   struct Camera {
+    Camera(std::string own_name, const io::Clock& time, std::string topic)
+        : name(std::move(own_name)), clock(time), health{std::move(topic)} {}
+
     std::string name;  // Empty for the main one.
     StampClock clock;
     Health health;
+    std::atomic<int> waiting = 0;  // Its images that the loop has yet to take.
   };
 
   [[nodiscard]] const Session* session() const { return connection_.session(); }
@@ -49,7 +54,7 @@ class Bridge {
   void subscribe_to_orders(Session& session);
   void tell_status(const std::string& json);
   void tell_list();
-  void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
+  void on_image(Camera& camera, WallTime stamp, Result<host::Picture> picture);
   void on_odometry(WallTime stamp, const BaseState& state);
   std::unique_ptr<bases::DeployedKeeper> meet_keeper();
   void on_keepers_odometry(const bases::Reckoning& now);

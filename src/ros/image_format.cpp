@@ -36,4 +36,13 @@ std::optional<std::string> find_image_fault(std::string_view format, std::string
   return std::nullopt;
 }
 
+Result<PixelFormat> find_pixel_format(std::string_view encoding) {
+  if (encoding == "yuv422") return PixelFormat::kUyvy;
+  if (encoding == "yuv422_yuy2") return PixelFormat::kYuyv;
+  return jpeg::find_format(encoding).map_error([&](const Error& error) {
+    return Error{fmt::format("its encoding is {}, and {}; image_proc can convert it",
+                             in_quotes(encoding.substr(0, 100)), error.message)};
+  });
+}
+
 }  // namespace leash::ros

@@ -1,14 +1,19 @@
-// Whether a sensor_msgs/CompressedImage decodes to the picture that the camera saw.
+// Whether a ROS message's bytes give the picture that the camera saw.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "jpeg/raw.h"
+
 namespace leash::ros {
 
 // `format` is the message's: "jpeg", or "ORIGINAL; jpeg compressed ENCODED", where the last word
 // may be missing. Says what to mend if a JPEG decoder would give the model wrong pixels.
 std::optional<std::string> find_image_fault(std::string_view format, std::string_view bytes);
+
+// From the `encoding` of a sensor_msgs/Image.
+Result<PixelFormat> find_pixel_format(std::string_view encoding);
 
 }  // namespace leash::ros

@@ -73,9 +73,12 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
                                      {"localhost", Discovery::kLocalhost},
                                      {"subnet", Discovery::kSubnet}});
   TopicNames names(table);
-  settings.image = names.read("image_topic", "image_raw/compressed");
+  settings.raw_images =
+      table.choice("image_type", false, {{"CompressedImage", false}, {"Image", true}});
+  const std::string image = settings.raw_images ? "image_raw" : "image_raw/compressed";
+  settings.image = names.read("image_topic", image);
   for (const std::string& camera : cameras) {
-    std::string usual = camera + "/image_raw/compressed";
+    std::string usual = fmt::format("{}/{}", camera, image);
     std::ranges::replace(usual, '-', '_');
     settings.views[camera] =
         names.resolve("camera_topics", table.table("camera_topics").text(camera, usual));
@@ -91,6 +94,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.model = names.read("model_topic", "leash/model");
   settings.radio = names.read("radio_topic", "leash/radio");
   settings.battery = names.read("battery_topic", "battery_state");
+  settings.mark = names.read("mark_topic", "leash/mark");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
   const bool apart =
@@ -197,6 +201,7 @@ std::string describe(const Settings& settings, const std::optional<bases::Keeper
       {"answers to", settings.answer},
       {"model pins from", settings.model},
       {"its radio cell from", settings.radio},
+      {"marks from", settings.mark},
       {"speed limits from", settings.speed_limit},
       {"holds from", settings.hold},
       {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},

@@ -22,6 +22,7 @@ struct Settings {
   // that share a network and a domain would drive each other's motors. Turn it on when a node is
   // not found, with a domain or namespace for each robot (journal/ros-bridge.md).
   Discovery discovery = Discovery::kLocalhost;
+  bool raw_images = false;  // They are sensor_msgs/Image, but on topics that end in /compressed.
   std::string image;
   std::map<std::string, std::string> views;  // The other cameras' images, by camera.
   // Many drivers stamp an image when it reaches them, about a frame after its exposure.
@@ -35,6 +36,7 @@ struct Settings {
   std::string model;
   std::string radio;
   std::string battery;
+  std::string mark;
   std::string speed_limit;
   std::vector<std::string> stops;
   std::string release;
@@ -55,7 +57,10 @@ struct Settings {
   double rest_m_s = 0.01;
   double rest_rad_s = 0.02;
 
-  [[nodiscard]] Reach reach() const { return {domain, discovery}; }
+  [[nodiscard]] bool is_raw(const std::string& topic) const {
+    return raw_images && !topic.ends_with("/compressed");
+  }
+  [[nodiscard]] Reach reach() const { return {domain, discovery, raw_images}; }
 };
 
 struct BridgeConfig {

@@ -54,7 +54,7 @@ class HeldUpTest : public testing::Test {
     released = true;
     released.notify_all();
   }
-  void add_frame() { robot.add_frame(loop_.clock().now(), "a picture", {}); }
+  void add_frame() { robot.add_frame(loop_.clock().now(), {"a picture"}, {}); }
   bool drives_after(FrameNumber frame) {
     return eventually([&] {
       add_frame();

@@ -20,14 +20,16 @@ bool Cameras::has(std::string_view camera) const {
 }
 
 std::optional<Cameras::Frame> Cameras::add(Instant now, std::string_view camera, Instant captured,
-                                           std::string_view jpeg, std::span<const float> state) {
+                                           std::string_view jpeg, std::span<const float> state,
+                                           jpeg::SharedRaw raw) {
   Camera& source = *std::ranges::find(cameras_, camera, &Camera::name);
   if (source.seen && captured <= source.captured) return std::nullopt;
   if (std::exchange(source.seen, true)) source.period = captured - source.captured;
   source.captured = captured;
-  if (cameras_.size() == 1) return Frame{captured, captured, jpeg, state};
+  if (cameras_.size() == 1 && !raw) return Frame{captured, captured, jpeg, state};
   source.arrived = now;
   source.jpeg = jpeg;
+  source.raw = std::move(raw);
   source.is_new = true;
   if (camera.empty()) state_.assign(state.begin(), state.end());
   if (!std::ranges::all_of(cameras_, &Camera::is_new)) return std::nullopt;
@@ -36,7 +38,9 @@ std::optional<Cameras::Frame> Cameras::add(Instant now, std::string_view camera,
   waits_ = 0;
   const Camera& main = cameras_.front();
   Frame frame{main.captured, main.captured, main.jpeg, state_};
+  const bool has_raw = std::ranges::any_of(cameras_, [](const Camera& one) { return !!one.raw; });
   for (Camera& one : cameras_) {
+    if (has_raw) frame.raws.push_back(std::move(one.raw));
     one.is_new = false;
     frame.captured = std::min(frame.captured, one.captured);
     if (&one != &main) frame.views.push_back({one.name, one.jpeg});

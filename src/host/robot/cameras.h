@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "guard/units.h"
+#include "jpeg/raw.h"
 #include "robot/robot.h"
 
 namespace leash::host {
@@ -23,6 +24,7 @@ class Cameras {
     std::string_view image;
     std::span<const float> state;
     std::vector<robot::View> views;
+    std::vector<jpeg::SharedRaw> raws;  // As in retention::Shot. Empty if all are JPEGs.
   };
 
   // Besides the main camera, whose name is empty.
@@ -31,9 +33,10 @@ class Cameras {
   [[nodiscard]] bool has(std::string_view camera) const;
   // A frame, once each camera has given a new image, unless one more would bring them closer in
   // time. `state` goes with the main camera's. An image that is no newer than its camera's last is
-  // dropped.
+  // dropped. A `raw` one stands in place of `jpeg`.
   std::optional<Frame> add(Instant now, std::string_view camera, Instant captured,
-                           std::string_view jpeg, std::span<const float> state);
+                           std::string_view jpeg, std::span<const float> state,
+                           jpeg::SharedRaw raw = {});
   // Names those with no image since `time`, for the operator. Empty if there is only one camera.
   [[nodiscard]] std::string name_those_behind(Instant time) const;
 
@@ -41,6 +44,7 @@ class Cameras {
   struct Camera {
     std::string name;
     std::string jpeg;
+    leash::jpeg::SharedRaw raw;
     Instant captured;
     Instant arrived;
     Duration period{};

@@ -60,6 +60,8 @@ void Control::enter(const Event& event) {
     robot_->pilot().on_timed_stop(board_.now(), stop);
   }
   event(board_.now(), *robot_);
+  if (options_.tracker != nullptr)
+    options_.tracker->hand_over(board_.now(), robot_->pilot(), shutting_down_);
   pass_on_answer(board_.now());
   robot_->tell_of_orders();
   if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());
@@ -68,25 +70,38 @@ void Control::enter(const Event& event) {
 }
 
 FrameNumber Control::add_frame(Instant captured, std::string_view jpeg,
-                               std::span<const float> state) {
-  add_image({}, captured, jpeg, state);
+                               std::span<const float> state, jpeg::SharedRaw raw) {
+  add_image({}, captured, jpeg, state, std::move(raw));
   return FrameNumber{frames_};
 }
 
-void Control::add_view(std::string_view camera, Instant captured, std::string_view jpeg) {
+void Control::add_view(std::string_view camera, Instant captured, std::string_view jpeg,
+                       jpeg::SharedRaw raw) {
   if (camera.empty() || !cameras_.has(camera)) {
     return warn(fmt::format("dropped an image from {}, which is not among the config's `cameras`",
                             in_quotes(camera)));
   }
-  add_image(camera, captured, jpeg, {});
+  add_image(camera, captured, jpeg, {}, std::move(raw));
 }
 
 // An image from the future, or one that comes again, gets no number and leaves no trace.
 void Control::add_image(std::string_view camera, Instant captured, std::string_view jpeg,
-                        std::span<const float> state) {
+                        std::span<const float> state, jpeg::SharedRaw raw) {
   const Instant now = board_.now();
   if (captured > now) return check_age(now - captured);
-  if (const auto frame = cameras_.add(now, camera, captured, jpeg, state)) take_frame(*frame);
+  auto frame = cameras_.add(now, camera, captured, jpeg, state, std::move(raw));
+  if (!frame) return;
+  if (!frame->raws.empty()) encode_if_wanted(now, *frame);
+  take_frame(*frame);
+}
+
+// The first tells the relay how large frames are. With past frames, any may be sent later.
+void Control::encode_if_wanted(Instant now, Cameras::Frame& frame) {
+  if (robot_) encoder_.follow_radio(now, robot_->is_short_of_air());
+  if (encoder_.last_bytes() == 0 || options_.past_frames.count > 0 ||
+      (robot_ && robot_->is_asked_for(now, frame.captured))) {
+    encoder_.encode(frame);
+  }
 }
 
 void Control::take_frame(const Cameras::Frame& frame) {
@@ -99,8 +114,13 @@ void Control::take_frame(const Cameras::Frame& frame) {
   enter([&](Instant now, robot::Robot& robot) {
     if (obedience_) obedience_->on_frame(now, frame.state);
     const std::vector<std::string_view> past = past_images_.before(frame.main_captured);
-    const robot::CameraFrame whole{number,      frame.captured, frame.image,
-                                   frame.state, past,           frame.views};
+    const robot::CameraFrame whole{number,
+                                   frame.captured,
+                                   frame.image,
+                                   frame.state,
+                                   past,
+                                   frame.views,
+                                   frame.raws.empty() ? 0 : encoder_.last_bytes()};
     const Result<bool> sent = robot.on_frame(now, whole);
     if (!sent) warn(sent.error().message);
     check_age(now - frame.captured);
@@ -108,11 +128,14 @@ void Control::take_frame(const Cameras::Frame& frame) {
     std::size_t past_bytes = 0;
     for (const std::string_view image : past) past_bytes += image.size();
     is_history = sent.has_value() || frame.image.size() <= 2 * past_bytes;
-    if (!options_.keep_image) return;
-    sent_images_.forget_before(now - options_.limits.accept_within);
-    if (sent.value_or(false)) sent_images_.add(whole, robot.pilot());
+    if (!recorder_.is_on() || !sent) return;
+    recorder_.on_frame(board_.now(), board_.wall_clock(), robot, whole, frame.raws, *sent);
   });
   if (is_history) past_images_.add(frame.main_captured, frame.image);
+}
+
+void Control::note_mark(std::string note) {
+  enter([&](Instant now, robot::Robot& robot) { robot.pilot().note_mark(now, std::move(note)); });
 }
 
 void Control::follow_tasks() {
@@ -293,7 +316,7 @@ bool Control::order(const guard::Order& order) {
 }
 
 bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done) {
-  if (auto image = sent_images_.take(plan.frame().number())) options_.keep_image(*std::move(image));
+  recorder_.on_admitted(plan.frame().number());
   const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
   if (done) set_syncing_done(true);

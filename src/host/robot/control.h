@@ -14,10 +14,12 @@
 #include "guard/limits.h"
 #include "host/robot/board.h"
 #include "host/robot/cameras.h"
+#include "host/robot/frame_encoder.h"
 #include "host/robot/log_loop.h"
 #include "host/robot/past_images.h"
-#include "host/robot/sent_images.h"
+#include "host/robot/recorder.h"
 #include "host/robot/tasks.h"
+#include "host/robot/tracker.h"
 #include "io/warnings.h"
 #include "robot/robot.h"
 #include "wire/network.h"
@@ -40,6 +42,8 @@ struct RobotOptions {
   double priority = 0;               // The everyday weight. 0: that of the robot's key.
   std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
+  PixelOptions pixels;
+  Tracker* tracker = nullptr;  // If there is one, its points are logged.
   robot::Declared declared;
   robot::ObedienceOptions orders;  // With no `restrain`, the robot takes no part in orders.
   // Any may be empty. The control thread calls them, so they must not wait.
@@ -49,6 +53,7 @@ struct RobotOptions {
   std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.
   std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
   std::function<void(log::Image)> keep_image;              // Of each admitted plan.
+  Recorder::Film film;                                     // Each frame.
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
@@ -72,9 +77,13 @@ class Control final : public wire::Node, private robot::PilotPorts {
   [[nodiscard]] bool done() const { return robot_ && robot_->done(); }
 
   // `captured` is on the board's clock. Returns the number of the newest frame.
-  // With several cameras, a frame waits for a new image from each.
-  FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state);
-  void add_view(std::string_view camera, Instant captured, std::string_view jpeg);
+  // With several cameras, a frame waits for a new image from each. A `raw` one stands in place of
+  // `jpeg`.
+  FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state,
+                        jpeg::SharedRaw raw = {});
+  void add_view(std::string_view camera, Instant captured, std::string_view jpeg,
+                jpeg::SharedRaw raw = {});
+  void note_mark(std::string note);
   // Any thread may change these, and the control thread then calls follow_tasks().
   [[nodiscard]] Tasks& tasks() { return tasks_; }
   void follow_tasks();
@@ -99,7 +108,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   void enter(const Event& event);
   void start();
   void add_image(std::string_view camera, Instant captured, std::string_view jpeg,
-                 std::span<const float> state);
+                 std::span<const float> state, jpeg::SharedRaw raw);
+  void encode_if_wanted(Instant now, Cameras::Frame& frame);
   void take_frame(const Cameras::Frame& frame);
   void tell_pilot(Instant now);
   void tell_pin(Instant now);
@@ -128,7 +138,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   wire::Radio radio_;
   PastImages past_images_;
   Cameras cameras_;
-  SentImages sent_images_;
+  FrameEncoder encoder_{options_.pixels};
+  Recorder recorder_{options_.keep_image, options_.film};
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   Tasks tasks_;
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.

@@ -16,6 +16,17 @@
 namespace leash::host {
 namespace {
 
+constexpr std::size_t kMaxNoteBytes = 200;
+constexpr io::Rate kMarkRate{.interval = 1s, .burst = 20};
+
+// A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
+bool is_incident(const RobotStatus& status) {
+  using log::Hindrance;
+  if (status.hindrance == Hindrance::CAMERA_SILENT) return status.motion == wire::HALTED;
+  return status.hindrance != Hindrance::NONE && status.hindrance != Hindrance::HELD &&
+         status.hindrance != Hindrance::LOG_FAILED && status.hindrance != Hindrance::LOG_STALLED;
+}
+
 // A robot that may not start leaves no boot in its log, and sends its base nothing.
 std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
   if (config.require_real_time && !may_run_urgently()) {
@@ -43,7 +54,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       restraints_(loop.clock(), *disk_, voice.warn, how_to_, spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       orders_(config.log_folder / "orders"),
-      host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
+      host_(loop, network_, *disk_, base_, with_hooks(config), voice.warn),
       custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn),
       fleet_(config.vda5050, *this, voice) {
   const bool keeps_frames = config.options.past_frames.count > 0;
@@ -67,38 +78,70 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
   if (const auto top = describe_top(config.options.limits)) voice.warn(*top);
 }
 
-void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
+void DeployedRobot::add_frame(Instant captured, Picture picture, std::vector<float> state) {
   fleet_.on_frame(captured, state);
-  post_image([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
-    if (clean("", captured, jpeg)) host_.control()->add_frame(captured, jpeg, state);
+  add_pose(captured, state);
+  const std::size_t bytes = picture.bytes();
+  post_image(bytes,
+             [this, captured, picture = std::move(picture), state = std::move(state)]() mutable {
+               if (!clean("", captured, picture)) return;
+               host_.control()->add_frame(captured, picture.jpeg, state, std::move(picture.raw));
+             });
+}
+
+void DeployedRobot::add_view(std::string camera, Instant captured, Picture picture) {
+  const std::size_t bytes = picture.bytes();
+  post_image(bytes,
+             [this, camera = std::move(camera), captured, picture = std::move(picture)]() mutable {
+               if (!clean(camera, captured, picture)) return;
+               host_.control()->add_view(camera, captured, picture.jpeg, std::move(picture.raw));
+             });
+}
+
+void DeployedRobot::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
+  base_.add_odometry(measured, linear_m_s, angular_rad_s);
+  tracker_.add_odometry(loop_.clock().now(), measured, linear_m_s, angular_rad_s);
+}
+
+void DeployedRobot::mark(std::string note) {
+  note.resize(std::min(note.size(), kMaxNoteBytes));
+  loop_.post([this, note = std::move(note)] {
+    const io::Clock& clock = loop_.clock();
+    if (!marks_.try_take(clock.now(), kMarkRate)) {
+      return warnings_.say(clock.now(), "dropped a mark, since over one a second keep coming");
+    }
+    custodian_.keep_clip({clock.now(), clock.wall(), "marked: " + note, true});
+    host_.control()->note_mark(note);
   });
 }
 
-void DeployedRobot::add_view(std::string camera, Instant captured, std::string jpeg) {
-  post_image([this, camera = std::move(camera), captured, jpeg = std::move(jpeg)]() mutable {
-    if (clean(camera, captured, jpeg)) host_.control()->add_view(camera, captured, jpeg);
-  });
-}
-
-void DeployedRobot::post_image(std::function<void()> take) {
+void DeployedRobot::post_image(std::size_t bytes, std::function<void()> take) {
   const std::lock_guard lock(images_mutex_);
-  if (images_.size() == kMaxWaitingImages) images_.pop_front();
-  images_.push_back(std::move(take));
-  if (images_.size() > 1) return;
+  const bool is_awaited = !images_.empty();
+  while (images_.size() == kMaxWaitingImages || image_bytes_ > kMaxWaitingBytes) {
+    image_bytes_ -= images_.front().first;
+    images_.pop_front();
+  }
+  images_.emplace_back(bytes, std::move(take));
+  image_bytes_ += bytes;
+  if (is_awaited) return;
   loop_.post([this] {
     std::unique_lock taking(images_mutex_);
     const auto images = std::exchange(images_, {});
+    image_bytes_ = 0;
     taking.unlock();
-    for (const auto& image : images) image();
+    for (const auto& image : images) image.second();
   });
 }
 
-bool DeployedRobot::clean(const std::string& camera, Instant captured, std::string& jpeg) {
+bool DeployedRobot::clean(const std::string& camera, Instant captured, Picture& picture) {
+  has_had_image_ = true;
   const auto filter = filters_.find(camera);
   if (filter == filters_.end()) return true;  // The host refuses it, by name.
   // A loop that runs faster than its camera hands each frame over twice, which is no fault.
   if (std::exchange(filter->second.captured, captured) == captured) return false;
-  const Result<bool> whole = filter->second.frames.clean(jpeg);
+  jpeg::FrameFilter& frames = filter->second.frames;
+  const Result<bool> whole = picture.raw ? frames.check(*picture.raw) : frames.clean(picture.jpeg);
   if (!whole) {
     warnings_.say(loop_.clock().now(),
                   fmt::format("dropped an image from the {} camera: {}",
@@ -177,7 +220,8 @@ Result<> DeployedRobot::reload_key() {
   });
 }
 
-RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
+RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
+  RobotOptions options = config.options;
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.orders.store = orders_.open_copy(voice_.warn);
   options.orders.restrain = [this](const auto& change) { restraints_.change(change); };
@@ -189,6 +233,10 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
+  if (config.custody.clips.disk_bytes > 0) {
+    options.film = [this](retention::Shot shot) { custodian_.film(std::move(shot)); };
+  }
+  options.tracker = &tracker_;
   options.on_syncing_done = [this](bool syncing) {
     done_synced_ = {};
     if (syncing) outlet_.insist([synced = done_synced_.get_future().share()] { synced.wait(); });
@@ -212,7 +260,11 @@ void DeployedRobot::on_status(const RobotStatus& status) {
                               static_cast<std::uint32_t>(status.epoch)));
   }
   motion_ = status.motion;
-  hindrance_ = status.hindrance;
+  if (hindrance_.exchange(status.hindrance) != status.hindrance && is_incident(status) &&
+      has_had_image_ && !ending_) {
+    custodian_.keep_clip({loop_.clock().now(), loop_.clock().wall(),
+                          fmt::format("halted: {}", log::describe(status.hindrance))});
+  }
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
   if (std::exchange(told_halt_, halt) == halt || ending_) return;
   if (halt == log::Hindrance::NONE) return voice_.inform("no longer halted");

@@ -27,6 +27,14 @@
 
 namespace leash::host {
 
+// One or the other.
+struct Picture {
+  std::string jpeg;
+  leash::jpeg::SharedRaw raw;
+
+  [[nodiscard]] std::size_t bytes() const { return raw ? raw->bytes.size() : jpeg.size(); }
+};
+
 // One thread runs the loop. Any thread may make the other calls, which return at once.
 class DeployedRobot {
  public:
@@ -37,10 +45,19 @@ class DeployedRobot {
 
   // If the loop is held up, the oldest images give way.
   static constexpr std::size_t kMaxWaitingImages = 32;
+  static constexpr std::size_t kMaxWaitingBytes = 64'000'000;
 
   // As in Control.
-  void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
-  void add_view(std::string camera, Instant captured, std::string jpeg);
+  void add_frame(Instant captured, Picture picture, std::vector<float> state);
+  void add_view(std::string camera, Instant captured, Picture picture);
+  // As in CheckedBase, and it is logged.
+  void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
+  // Only for the log, which also has the pose of each frame.
+  void add_pose(Instant measured, std::span<const float> state) {
+    tracker_.add_pose(loop_.clock().now(), measured, state);
+  }
+  // Logs the note, and keeps a clip.
+  void mark(std::string note);
   [[nodiscard]] BootId boot() const { return host_.boot(); }
   // As in Tasks, which they have changed when they return. The first four give the task its id.
   TaskId set_task(Task task) { return add(std::move(task), &Tasks::replace); }
@@ -79,10 +96,10 @@ class DeployedRobot {
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
-  RobotOptions with_hooks(RobotOptions options);
+  RobotOptions with_hooks(const RobotConfig& config);
   void on_status(const RobotStatus& status);
-  void post_image(std::function<void()> take);
-  bool clean(const std::string& camera, Instant captured, std::string& jpeg);
+  void post_image(std::size_t bytes, std::function<void()> take);
+  bool clean(const std::string& camera, Instant captured, Picture& picture);
   TaskId add(Task task, const std::function<Result<>(Tasks&, Task)>& how);
   void follow_tasks();
 
@@ -99,7 +116,12 @@ class DeployedRobot {
   std::map<std::string, Filter> filters_;  // By camera.
   std::optional<Epoch> epoch_;             // Absent until the first status.
   std::mutex images_mutex_;
-  std::deque<std::function<void()>> images_;  // Each hands one to the Control.
+  // Each one's bytes, and what hands it to the Control.
+  std::deque<std::pair<std::size_t, std::function<void()>>> images_;
+  std::size_t image_bytes_ = 0;
+  bool has_had_image_ = false;
+  io::TokenBucket marks_;
+  Tracker tracker_;
   std::mutex pin_mutex_;
   std::optional<robot::Pin> pin_;  // The last that was asked for.
   bool ending_ = false;

@@ -26,6 +26,19 @@ OdometryTolerance read_odometry(config::Table table) {
            noise("turn_rate_noise", usual.noise.angular_urad_s)}};
 }
 
+PixelOptions read_pixels(config::Table table) {
+  const auto read = [&](std::string_view key, int& value, config::Range range) {
+    value = static_cast<int>(table.integer(key, value, range));
+  };
+  jpeg::Encoding best;
+  read("width", best.width, {16, 4096});
+  read("height", best.height, {16, 4096});
+  read("quality", best.quality, {10, 100});
+  PixelOptions options{best};
+  read("least_quality", options.least_quality, {10, static_cast<double>(best.quality)});
+  return options;
+}
+
 std::vector<std::string> read_cameras(config::Table root) {
   std::vector<std::string> cameras = root.texts("cameras");
   if (cameras.size() > Cameras::kMaxOthers) {
@@ -163,6 +176,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.pin = read_pin(root);
   options.priority = root.number("priority", 0, {0.01, 1'000});
   options.cameras = read_cameras(root);
+  options.pixels = read_pixels(root.table("pixels"));
   if (root.has("wifi")) config.wifi = root.text("wifi");
   if (config.wifi.empty() || config.wifi.size() >= IFNAMSIZ) {
     root.refuse("wifi", R"(must be "auto", "off" or an interface's name, like "wlan0")");
@@ -179,6 +193,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
   config.custody = retention::read_custody_settings(log);
+  config.custody.clips.encoding = options.pixels.best;
   if (root.has("vda5050")) {
     config.vda5050 = vda5050::read_settings(root.table("vda5050"), options.name, options.limits);
   }

@@ -71,7 +71,7 @@ class McapExport final : public DatedVisitor {
  private:
   void on_dated_record(When time, const Record& record) override {
     now_ = time.value_or(now_);
-    add_event(severity_of(record), describe(record, boot()));
+    if (!record.has_track()) add_event(severity_of(record), describe(record, boot()));
   }
 
   void on_dated_row(When time, const Row& row) override {

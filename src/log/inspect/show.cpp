@@ -21,7 +21,8 @@ class Printer final : public DatedVisitor {
             fmt::format("records like the next were left out from tick {}, as the disk was out",
                         record.unlisted_since()));
     }
-    if (!record.has_anchor()) print(time, record.tick(), describe(record, boot()));
+    if (!record.has_anchor() && !record.has_track())
+      print(time, record.tick(), describe(record, boot()));
   }
 
   void on_dated_row(When time, const Row& row) override {

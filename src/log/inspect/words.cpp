@@ -150,6 +150,10 @@ std::string describe(const Record& record, const Boot& boot) {
       return describe_pin(record.pin());
     case Record::kOrders:
       return describe_orders(record.orders());
+    case Record::kTrack:
+      return "noted its pose and odometry";
+    case Record::kMarked:
+      return "marked: " + in_quotes(record.marked().note());
     case Record::BODY_NOT_SET:
       break;
   }

@@ -144,11 +144,18 @@ class Robot:
         """
     def __enter__(self) -> Robot: ...
     def __exit__(self, *exception: object) -> None: ...
-    def add_frame(self, captured: float, jpeg: _Jpeg,
-                  state: Sequence[float] | _Array = ...) -> None:
-        """`captured` is the time of exposure. Begin `state` with x, y, yaw, v and w."""
-    def add_view(self, camera: str, captured: float, jpeg: _Jpeg) -> None:
+    def add_frame(self, captured: float, jpeg: _Jpeg, state: Sequence[float] | _Array = ..., *,
+                  format: str | None = None) -> None:
+        """`captured` is the time of exposure. Begin `state` with x, y, yaw, v and w.
+
+        With a `format`, such as "rgb8" or "bgr8", `jpeg` is instead an array of uint8 pixels, with
+        any strides. They are copied. See docs/cameras.md.
+        """
+    def add_view(self, camera: str, captured: float, jpeg: _Jpeg, *,
+                 format: str | None = None) -> None:
         """From one of the config's `cameras`."""
+    def mark(self, note: str = "") -> None:
+        """Logs the note, and keeps every frame from 20 s before until 10 s after."""
     def add_odometry(self, measured: float, linear_m_s: float, angular_rad_s: float) -> None:
         """Ten times a second or more. No command is sent until it has shown rest.
 

@@ -71,6 +71,8 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
   const Duration step = std::min(apart, kLongestSteer);
   const auto steps =
       std::min<std::int64_t>(std::ssize(waypoints) * apart / step, guard::kMaxPlanSteps);
+  plan.add_onset(onset.age_s);
+  plan.add_onset(onset.robot_m_s);
   write_steps(pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
                      fit.turning(), onset.age_s),
               step, fit, plan);
@@ -96,6 +98,7 @@ Result<> translate(const wire::ModelOutput& output, const wire::Profile& robot, 
     return fail("they are malformed");
   }
   *plan.mutable_named() = output.named();
+  plan.clear_onset();
   const Fit fit(output, robot);
   return output.kind() == wire::ModelOutput::VELOCITIES ? from_velocities(output, fit, plan)
                                                         : from_waypoints(output, fit, plan, onset);

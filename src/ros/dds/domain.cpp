@@ -16,6 +16,9 @@
 namespace leash::ros {
 namespace {
 
+constexpr const char* kLargeSockets =
+    R"(<Internal><SocketReceiveBufferSize max="8 MiB"/></Internal>,)";
+
 std::string own_config(Discovery discovery, std::optional<std::uint16_t> introducer) {
   // Nodes without multicast look for each other on the well-known ports, so it takes one. A node
   // that misses the bridge's first call is found at the next.
@@ -89,6 +92,7 @@ Domain::Domain(const Reach& reach, std::uint32_t instance, std::optional<std::ui
   const std::string uri = variable != nullptr ? variable : "";
   // As in ROS, the user's comes last.
   const std::string config = own_config(reach.discovery, introducer) +
+                             (reach.takes_raw_images ? kLargeSockets : "") +
                              (instance == 0 ? uri : config_for_instance(uri, reach.domain, id));
   // With some settings, a participant has sockets of its own.
   const bool adopted = sockets.adopt([&] {

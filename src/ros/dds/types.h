@@ -10,6 +10,7 @@ using Bool = std_msgs_msg_dds__Bool_;
 using String = std_msgs_msg_dds__String_;
 using CompressedImage = sensor_msgs_msg_dds__CompressedImage_;
 using BatteryState = sensor_msgs_msg_dds__BatteryState_;
+using RawImage = sensor_msgs_msg_dds__Image_;
 using Odometry = nav_msgs_msg_dds__Odometry_;
 using SpeedLimit = nav2_msgs_msg_dds__SpeedLimit_;
 using TwistStamped = geometry_msgs_msg_dds__TwistStamped_;
@@ -30,6 +31,9 @@ struct Type : MessageType {};
 inline constexpr Type<CompressedImage> kCompressedImage{
     &sensor_msgs_msg_dds__CompressedImage__desc,
     "15640771531571185e2efc8a100baf923961a4d15d5569652e6cb6691e8e371a"};
+inline constexpr Type<RawImage> kRawImage{
+    &sensor_msgs_msg_dds__Image__desc,
+    "d31d41a9a4c4bc8eae9be757b0beed306564f7526c88ea6a4588fb9582527d47"};
 inline constexpr Type<Odometry> kOdometry{
     &nav_msgs_msg_dds__Odometry__desc,
     "3cc97dc7fb7502f8714462c526d369e35b603cfc34d946e3f2eda2766dfec6e0"};

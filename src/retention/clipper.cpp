@@ -1,0 +1,147 @@
+#include "retention/clipper.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/try.h"
+#include "log/block.h"
+#include "log/images.h"
+
+namespace leash::retention {
+namespace {
+
+// The budget of this long can be saved up: 100 MB by default, or nine clips of 24 kB frames.
+constexpr Duration kAllowanceSpan = 6h;
+constexpr Duration kClipWritePeriod = 1s;
+constexpr Duration kLastFrameComesWithin = 1s;
+constexpr std::size_t kLargestWrite = 1'000'000;
+constexpr std::size_t kMostIncidentBytes = 16'000;
+
+// No 24 hours get more than `bytes_a_day`, with what was saved up before them.
+double accrued(const ClipSettings& settings, Duration time) {
+  return settings.bytes_a_day * to_seconds(time) / to_seconds(24h + kAllowanceSpan);
+}
+
+std::string block_of(const log::Image& image) {
+  return log::encode_block(image.SerializeAsString());
+}
+
+}  // namespace
+
+std::size_t Shot::bytes() const {
+  std::size_t sum = sizeof(Shot) + image.ByteSizeLong();
+  for (const jpeg::SharedRaw& raw : raws) sum += raw ? raw->bytes.size() : 0;
+  return sum;
+}
+
+Clipper::Clipper(io::Disk& disk, BootId boot, ClipSettings settings, Instant now, WallTime wall)
+    : settings_(settings),
+      boot_(boot),
+      shelf_(disk, boot, settings.disk_bytes),
+      allowance_(accrued(settings, kAllowanceSpan)),
+      allowed_at_(now) {
+  for (const log::ClipFile& clip : log::list_clips(disk).value_or(std::vector<log::ClipFile>())) {
+    if (std::chrono::abs(wall - clip.made) > kAllowanceSpan) continue;
+    allowance_ = std::max(0.0, allowance_ - static_cast<double>(clip.bytes));
+  }
+}
+
+void Clipper::add(Shot shot) {
+  for (std::size_t i = 0; i < shot.raws.size(); ++i) {
+    if (!shot.raws[i]) continue;
+    std::string& jpeg = i == 0 ? *shot.image.mutable_jpeg()
+                               : *shot.image.mutable_views(static_cast<int>(i - 1))->mutable_jpeg();
+    jpeg = encoder_.encode(*shot.raws[i], settings_.encoding);
+  }
+  shot.raws.clear();
+  const std::size_t goal_bytes = shot.goal ? shot.goal->size() : 0;
+  // The robot refuses to send such a frame too, and says so.
+  if (shot.bytes() + goal_bytes > kLargestWrite - 2 * kSyncBytes) return;
+  forget_before(shot.captured - kBefore);
+  const bool shares_goal = !held_.empty() && held_.back().shot.goal == shot.goal;
+  const std::size_t bytes = shot.bytes() + (shares_goal ? 0 : goal_bytes);
+  held_.push_back({std::move(shot), bytes});
+  for (held_bytes_ += bytes; held_bytes_ > settings_.memory_bytes;) take_oldest();
+}
+
+Result<> Clipper::begin(const Incident& incident) {
+  const double most = accrued(settings_, kAllowanceSpan);
+  const Duration passed = incident.at - std::exchange(allowed_at_, incident.at);
+  allowance_ = std::min(most, allowance_ + accrued(settings_, passed));
+  if (allowance_ < (incident.is_mark ? 0 : most / 2)) {
+    return fail("{}clips_gb_a_day is spent for now",
+                incident.is_mark ? "" : "the half that halts may use of ");
+  }
+  forget_before(incident.at - kBefore);
+  until_ = incident.at + kAfter;
+  log::Image note;
+  note.set_boot(static_cast<std::uint64_t>(boot_));
+  note.set_unix_us(incident.wall.time_since_epoch().count());
+  note.set_incident(incident.what);
+  if (incidents_.size() < kMostIncidentBytes) incidents_ += block_of(note);
+  return {};
+}
+
+Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
+  if (now < next_write_ && !ending && !owes_a_whole_write()) return false;
+  next_write_ = now + kClipWritePeriod;
+  std::string blocks = take_blocks();
+  const bool is_over = !owes_a_frame() && (ending || now - kLastFrameComesWithin > until_);
+  if (blocks.empty() && (!file_ || !is_over)) {
+    std::ignore = shelf_.leave_room();
+    return false;
+  }
+  if (!file_) file_ends_ = now + log::kLongestClipFile;
+  const bool closes = is_over || now >= file_ends_ ||
+                      file_bytes_ + blocks.size() + kLargestWrite > shelf_.file_bytes();
+  if (closes) {
+    log::Image end;
+    end.set_ends_file(true);
+    blocks += block_of(end);
+  }
+  const Result<> written = write(wall, blocks);
+  if (closes || !written) {
+    file_.reset();
+    file_bytes_ = goal_in_file_ = 0;
+  }
+  return written.map([] { return true; });
+}
+
+Result<> Clipper::write(WallTime wall, const std::string& blocks) {
+  TRY(shelf_.leave_room());
+  if (!file_) file_ = TRY(shelf_.create(wall));
+  file_bytes_ += blocks.size();
+  allowance_ -= static_cast<double>(blocks.size() + log::kBytesForSync);
+  return file_->append(blocks).and_then([&] { return file_->sync(); });
+}
+
+std::string Clipper::take_blocks() {
+  std::string blocks = std::exchange(incidents_, {});
+  while (blocks.size() < kSyncBytes && owes_a_frame()) {
+    Shot shot = take_oldest();
+    const std::uint64_t goal = shot.image.goal_digest();
+    if (std::exchange(goal_in_file_, goal) != goal && shot.goal) shot.image.set_goal(*shot.goal);
+    blocks += block_of(shot.image);
+  }
+  return blocks;
+}
+
+bool Clipper::owes_a_frame() const {
+  return !held_.empty() && held_.front().shot.captured <= until_;
+}
+
+bool Clipper::owes_a_whole_write() const { return owes_a_frame() && held_bytes_ >= kSyncBytes; }
+
+Shot Clipper::take_oldest() {
+  Held oldest = std::move(held_.front());
+  held_.pop_front();
+  held_bytes_ -= oldest.bytes;
+  return std::move(oldest.shot);
+}
+
+void Clipper::forget_before(Instant captured) {
+  while (!held_.empty() && !owes_a_frame() && held_.front().shot.captured < captured) take_oldest();
+}
+
+}  // namespace leash::retention
