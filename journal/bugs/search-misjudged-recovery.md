@@ -3,7 +3,8 @@
 Area: lab. Status: fixed.
 
 - Overlapping `slow` faults multiply, and the judge allowed for one. Seed 7720216 gave calls of 29 s that could not be stopped, so no product could
-  have recovered. The judge now allows for the product where work cannot be stopped, and runs long enough to see the recovery.
-- One 5 s window was held against the same window with no faults. In a small fleet of unlike robots, one costly robot's turn fills a window: with no
-  faults, seed 3300091 has 66, 51, 13, 35 and 66% fresh. Simply taking a longer window would have excused a slow start. So a bad window is excused
-  only if the fleet has one about as bad with no faults, and its next 30 s are well.
+  have recovered. The judge now allows for the product until the work can next be stopped, and runs long enough to see the recovery.
+
+Not changed: one 5 s window is held against the same window with no faults. In a small fleet of unlike robots, one costly robot's turn may fill a
+window, as seems to happen on seeds 3300091 and 7710419. A longer window would excuse a slow start too. We tried excusing a bad window only if the
+fleet has one about as bad in 30 s with no faults. That cleared neither seed, so it was taken out.

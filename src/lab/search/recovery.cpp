@@ -17,20 +17,20 @@ namespace {
 constexpr Duration kFleetRecoversWithin = 2s;
 constexpr Duration kEachRecoversWithin = 5s;
 constexpr std::size_t kFinalSeconds = 5;
-constexpr Duration kSecondLook = 25s;
 constexpr double kLeastOfHealthyPace = 0.6;
 
 // A fault goes on for as long as what it held up is still on its way.
 Duration aftermath(const lab::Scenario& scenario, const lab::Fault& fault) {
   if (fault.kind == lab::FaultKind::kSlow) {
-    // A call is slowed by all that are in force as it starts, and may not be possible to stop.
+    // A call is slowed by all that are in force as it starts, and so is its cancelling.
     Duration longest{};
     for (lab::NodeIndex server = fault.target.first; server < fault.target.end; ++server) {
       const double factor =
           lab::slow_factor(scenario, server, fault.at + fault.lasts.value_or(0s) - 1us);
       const lab::ServerGroup& group = scenario.server_group(server);
-      longest = std::max(longest, from_seconds((group.cancel_step == 0s ? factor : fault.factor) *
-                                               to_seconds(group.median)));
+      const Duration step = group.cancel_step > 0s ? group.cancel_step : group.median;
+      longest = std::max({longest, from_seconds(fault.factor * to_seconds(group.median)),
+                          from_seconds(factor * to_seconds(step))});
     }
     return longest;
   }
@@ -140,40 +140,15 @@ Result<std::string> failure_in_records(const std::filesystem::path& dir, bool mu
   return must_recover ? shortfall(scenario, robots, calm_from) : "";
 }
 
-double mean(std::span<const double> shares) {
-  return std::accumulate(shares.begin(), shares.end(), 0.0) / static_cast<double>(shares.size());
-}
-
-double worst_window(std::span<const double> shares) {
-  double worst = 1;
-  for (std::size_t at = 0; at + kFinalSeconds <= shares.size(); ++at) {
-    worst = std::min(worst, mean(shares.subspan(at, kFinalSeconds)));
-  }
-  return worst;
-}
-
 Trial lasting(Trial trial, Duration duration) {
   trial.fleet = std::regex_replace(trial.fleet, std::regex("duration_s = [0-9.]+"),
                                    fmt::format("duration_s = {}", duration / 1s));
   return trial;
 }
 
-// In a small fleet of unlike robots, one costly robot's turn can fill a window. That explains a bad
-// one only if the fleet has such windows with no faults too, and keeps its pace from there on.
-Result<bool> is_usual_dip(const Trial& trial, const audit::Report& report,
-                          const std::filesystem::path& dir) {
-  const Trial longer = lasting(trial, report.duration + kSecondLook);
-  const audit::Report struck = TRY(Verdict().run(longer.text(), dir / "longer"));
-  const audit::Report healthy = TRY(Verdict().run(longer.fleet, dir / "longer-healthy"));
-  const std::size_t from = report.fresh_share_by_second.size() - kFinalSeconds;
-  const auto after = std::span(struck.fresh_share_by_second).subspan(from);
-  const auto usual = std::span(healthy.fresh_share_by_second).subspan(from);
-  return struck.broken_promises == 0 && mean(after) >= kLeastOfHealthyPace * mean(usual) &&
-         mean(after.first(kFinalSeconds)) >= kLeastOfHealthyPace * worst_window(usual);
-}
-
 double final_fresh_share(const audit::Report& report) {
-  return mean(std::span(report.fresh_share_by_second).last(kFinalSeconds));
+  const auto last = std::span(report.fresh_share_by_second).last(kFinalSeconds);
+  return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
 }
 
 }  // namespace
@@ -192,8 +167,7 @@ Result<Verdict> judge_recovery(const Trial& drawn, const std::filesystem::path& 
   if (!verdict.failure.empty() || fresh_share >= kLeastOfHealthyPace) return verdict;
   // Compares the end of the run with the same fleet's pace when it has had no faults.
   const double healthy = final_fresh_share(TRY(Verdict().run(trial.fleet, dir / "healthy")));
-  if (fresh_share >= kLeastOfHealthyPace * healthy || TRY(is_usual_dip(trial, report, dir)))
-    return verdict;
+  if (fresh_share >= kLeastOfHealthyPace * healthy) return verdict;
   verdict.failure = fmt::format(
       "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with no "
       "faults",
