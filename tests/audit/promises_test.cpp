@@ -536,6 +536,32 @@ TEST(Logged, RightStepsAtTheWrongTime) {
   EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
 }
 
+TEST(Logged, APlanThatTheRelaySlowedIsCreditedOnlyIfTheLogSaysByHowMuch) {
+  const std::string slower = "[robots.limits]\nmax_speed = 0.85\n";
+  Doctor run(slower);
+  const Report sound = run.audit();
+  EXPECT_EQ(sound.broken_promises, 0) << testing::PrintToString(sound.findings);
+  EXPECT_GT(sound.metres, 1);
+  for (const float claimed : {0.0F, 1.05F}) {
+    run.change_log([&](log::Record& record) {
+      if (record.has_schedule()) record.mutable_schedule()->set_slowed(claimed);
+    });
+    EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+  }
+}
+
+TEST(Logged, APlanThatWasSlowedBeyondTheTolerance) {
+  Doctor run;
+  for (records::Answer& answer : run.robot().answers) {
+    answer.step /= 2;
+    for (float& speed : answer.steps) speed *= 2;
+  }
+  run.change_log([](log::Record& record) {
+    if (record.has_schedule()) record.mutable_schedule()->set_slowed(2);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+}
+
 TEST(Logged, ABadAnswerThatDrove) {
   Doctor run;
   for (records::Answer& answer : run.robot().answers) answer.bad = true;

@@ -61,7 +61,8 @@ class Collector final : public log::RowVisitor {
                        schedule.server(),
                        schedule.relay(),
                        Slowing(schedule),
-                       Duration(schedule.blend_us())};
+                       Duration(schedule.blend_us()),
+                       schedule.slowed()};
     }
     return found->second;
   }

@@ -28,6 +28,7 @@ struct Credit {
   std::string relay;
   Slowing slowing;
   Duration blend{};  // How far its lease reaches into the first tick of its tail.
+  float slowed = 0;  // By the relay, as in log::Schedule.
 };
 
 struct LoggedRow {
