@@ -40,6 +40,7 @@ guard::Limits read_limits(Table table, guard::Limits limits) {
   read_micro(table, "max_turn_accel", limits.angular.accel_per_s2);
   read_micro(table, "turn_brake", limits.angular.brake_per_s2);
   read_micro(table, "stop_within_m", limits.stop_within_um, kDistance);
+  read_micro(table, "min_turn_radius_m", limits.min_radius_um, kDistance);
   const auto bad = guard::find_bad_limit(limits);
   if (bad && bad->key == "brake") {
     refuse_weak_brake(table, "max_speed", bad->key, limits.linear);

@@ -61,6 +61,17 @@ std::optional<BadLimit> find_bad_limit(const Limits& limits) {
     return BadLimit{"turn_brake", "must stop the robot from max_turn_rate within 260 ms"};
   }
   if (limits.stop_within_um < 0) return BadLimit{"stop_within_m", "must be at least 0"};
+  // A brake slows each axis by itself, and must not tighten the turn.
+  if (limits.min_radius_um != 0) {
+    if (std::int64_t{limits.angular.brake_per_s2} * limits.min_radius_um <
+        std::int64_t{limits.linear.brake_per_s2} * 1'000'000) {
+      return BadLimit{"min_turn_radius_m",
+                      "times turn_brake must be at least brake: raise turn_brake"};
+    }
+    if (limits.stop_within_um > 0) {
+      return BadLimit{"stop_within_m", "must be 0 for a base that has a min_turn_radius_m"};
+    }
+  }
 
   if (limits.base.timeout == 0ms) return std::nullopt;
   constexpr std::string_view kTimeout = "base_timeout_ms";

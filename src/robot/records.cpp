@@ -48,6 +48,7 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
   out.set_base_is_keeper(limits.base.is_keeper());
   out.set_resumes_brakes(true);
   out.set_stop_within_um(limits.stop_within_um);
+  out.set_min_radius_um(limits.min_radius_um);
   fill_axis(*out.mutable_linear(), limits.linear, limits.top.linear_um_s);
   fill_axis(*out.mutable_angular(), limits.angular, limits.top.angular_urad_s);
 }

@@ -78,6 +78,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
     profile.set_speed_limit_um_s(static_cast<std::uint32_t>(pilot_.speed_limit_um_s()));
   }
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
+  profile.set_min_radius_um(static_cast<std::uint32_t>(limits.min_radius_um));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
   profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_));
   if (!radio_.cell().empty()) *profile.mutable_radio() = radio_;

@@ -74,6 +74,30 @@ TEST(Limiter, TimeToStopIsTheSlowerAxisRoundedUp) {
   EXPECT_EQ(time_to_stop({}, {40'000, -600'000}), 100ms);
 }
 
+TEST(Limiter, ARiseFromRestKeepsToTheTargetsCurveAsFastAsItsSlowerAxisCan) {
+  for (const int v : {1, -1}) {
+    for (const int w : {1, -1}) {
+      Velocity wide;
+      Velocity tight;
+      for (int tick = 1; tick <= 25; ++tick) {
+        const int n = std::min(tick, 20);
+        wide = steer_toward({}, wide, {v * 600'000, w * 600'000});
+        tight = steer_toward({}, tight, {v * 200'000, w * 1'200'000});
+        EXPECT_EQ(wide, (Velocity{v * n * 30'000, w * n * 30'000}));
+        EXPECT_EQ(tight, (Velocity{v * n * 10'000, w * n * 60'000}));
+      }
+    }
+  }
+  EXPECT_EQ(steer_toward({}, {}, {500'000, 0}), (Velocity{30'000, 0}));
+  EXPECT_EQ(steer_toward({}, {}, {0, 500'000}), (Velocity{0, 60'000}));
+}
+
+TEST(Limiter, NoAxisSlowsForTheCurveAndTheOneThatIsBehindCatchesUp) {
+  EXPECT_EQ(steer_toward({}, {0, 900'000}, {200'000, 1'200'000}), (Velocity{30'000, 900'000}));
+  EXPECT_EQ(steer_toward({}, {300'000, -500'000}, kFlatOut), (Velocity{330'000, -380'000}));
+  EXPECT_EQ(steer_toward({}, kFlatOut, {1, 1}), brake({}, kFlatOut));
+}
+
 RC_GTEST_PROP(Limiter, StaysInsideAnyEnvelopeAndNeverOvershoots, ()) {
   constexpr auto kMost = std::numeric_limits<std::int32_t>::max();
   const auto any_size = [](std::int32_t low, std::int32_t high) {

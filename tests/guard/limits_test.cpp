@@ -34,6 +34,14 @@ TEST(Limits, ARateMustChangeTheSpeedInOneTick) {
   EXPECT_EQ(blamed({.angular = {1, 50, 49}}), "turn_brake");
 }
 
+TEST(Limits, NoStopMayTightenASteeredBasesTurn) {
+  const AxisLimits turns{1'000'000, 1'000'000, 8'000'000};
+  EXPECT_EQ(blamed({.angular = turns, .min_radius_um = 500'000}), "none");
+  EXPECT_EQ(blamed({.angular = turns, .min_radius_um = 499'999}), "min_turn_radius_m");
+  EXPECT_EQ(blamed({.min_radius_um = -1}), "min_turn_radius_m");
+  EXPECT_EQ(blamed({.stop_within_um = 1, .min_radius_um = 800'000}), "stop_within_m");
+}
+
 TEST(Limits, AgesHaveCeilings) {
   EXPECT_EQ(blamed({.accept_within = 500ms + 1us}), "accept_within_ms");
   EXPECT_EQ(blamed({.expire_after = 2000ms}), "none");

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <random>
 #include <string>
 #include "guard/fixtures.h"
 
@@ -33,6 +34,34 @@ TEST(Schedule, RampsUpThenBrakesToRest) {
   EXPECT_EQ(schedule.rest_tick, 27);
   EXPECT_EQ(schedule.at(27), Velocity{});
   EXPECT_EQ(schedule.at(10'000), Velocity{});
+}
+
+TEST(Schedule, ASteeredBaseRisesOnThePlansCurveOrElseOnItsTightest) {
+  const auto first = [](Velocity wanted) {
+    return from_tick(20, {.min_radius_um = 800'000}, kGrid.origin, Steps(wanted)).value().at(20);
+  };
+  EXPECT_EQ(first({600'000, 600'000}), (Velocity{30'000, 30'000}));
+  EXPECT_EQ(first({-600'000, -900'000}), (Velocity{-30'000, -37'500}));
+  EXPECT_EQ(first({0, 900'000}), Velocity{});
+}
+
+TEST(Schedule, NoCommandOfAnyPlanIsTighterThanASteeredBaseCanTurn) {
+  const Limits limits{.min_radius_um = 700'000};
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): each run must be the same.
+  const auto any = [&](int most) { return std::uniform_int_distribution(-most, most)(random); };
+  Velocity from;
+  for (int plan = 0; plan < 2000; ++plan) {
+    const Steps steps({any(1'000'000), any(1'500'000)});
+    const Schedule schedule =
+        make_schedule(limits, kGrid, steps.plan(1), kGrid.origin + Duration(any(10'000)), 20, from,
+                      {}, {.lapse = plan % 2 * 14ms})
+            .value();
+    for (Tick tick = 20; tick < schedule.rest_tick; ++tick) {
+      const auto [v, w] = schedule.at(tick);
+      ASSERT_LE(0.7 * std::abs(w), std::abs(v) + 2) << plan;
+    }
+    from = schedule.at(23);
+  }
 }
 
 TEST(Blend, TheTickInWhichALeaseExpiresBrakesOnlyFromThen) {

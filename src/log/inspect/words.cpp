@@ -19,6 +19,9 @@ std::string describe_boot(const Boot& boot) {
   if (boot.stop_within_um() > 0) {
     text += fmt::format("; stops are eased within {:g} m", boot.stop_within_um() / 1e6);
   }
+  if (boot.min_radius_um() > 0) {
+    text += fmt::format("; turns are widened to a radius of {:g} m", boot.min_radius_um() / 1e6);
+  }
   if (boot.pretend_hardware()) text += "; its hardware is pretend";
   for (const std::string& camera : boot.rendered_cameras()) {
     text += fmt::format("; its {} camera is rendered", camera.empty() ? "main" : printable(camera));

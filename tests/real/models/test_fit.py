@@ -71,3 +71,35 @@ def test_a_path_that_is_over_before_its_answer_arrives_leads_to_its_end(site):
     assert wait_for(lambda: robot.metres() > 0.125, 25)
     time.sleep(2)
     assert robot.metres() < 0.18
+
+
+def radii(robot):
+    return [abs(v / w) for _, v, w, *_ in robot.ticks() if w]
+
+
+def test_no_start_or_stop_bends_the_path(site):
+    site.server(Kserve(slow(0.15, steady(0.6, 0.6))).url, slots=4)
+    robot = site.robot(limits="min_turn_radius_m = 0.7").drives()
+    for _ in range(10):
+        time.sleep(1.2)
+        robot.do("robot.set_hold(True)")
+        time.sleep(0.4)
+        robot.do("robot.set_hold(False)")
+    assert min(radii(robot)) >= 0.8
+
+
+def test_a_steered_base_drives_round_to_waypoints_that_lead_behind_it(site):
+    goal = 4 * np.exp(1j * np.radians(120))
+
+    def policy(inputs):
+        time.sleep(0.15)
+        x, y, yaw = inputs["observation/state"][:3]
+        ahead = (goal - complex(x, y)) * np.exp(-1j * yaw)
+        path = ahead / abs(ahead) * np.minimum(np.arange(1, 9) * 0.125, abs(ahead))
+        return {"actions": np.stack([path.real, path.imag], 1)}
+
+    site.server(Kserve(policy).url, SMALL + 'output = { kind = "waypoints", step_ms = 250 }', 4)
+    robot = site.robot(limits="min_turn_radius_m = 0.8")
+    assert wait_for(lambda: any(abs(goal - complex(*tick[3:5])) < 0.4
+                                for tick in robot.ticks(now() - 1)), 25)
+    assert min(radii(robot)) >= 0.799
