@@ -1,5 +1,7 @@
 # Without real-time priority, a busy host missed ticks
 
+Area: robots. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **Showed.** Ten robots with no priority shared a core with 60 busy loops for 25 s, and left 17 gaps of up to 160 ms in
@@ -11,6 +13,10 @@ their ticks. A timer with priority saw no stall.
 thread of its own before it takes its log folder, so a refusal leaves no boot and sends no command. The examples with
 pretend hardware set that key. The lab's robots have no config and only warn.
 
-**Test.** `RealTimeTest.*` in `tests/library`.
+The message first advised `LimitRTPRIO` for every refusal, which misled where the unit had that already. The kernel gives
+EPERM for each cause, so the robot now reads the limit, its capability and its control group's budget. It finds a seccomp filter by asking for an
+invalid priority, to which the kernel itself says EINVAL. The limit and a filter were tried for real. The budget was tried only with a mock of its file.
+
+**Test.** `RealTimeTest.*` in `tests/library`, and `RefusedPriority.*` in `tests/host`.
 
 **Cost.** A config of 0.3.0 that runs without the priority needs the key or the priority. The changelog says so.

@@ -1,7 +1,11 @@
 # The Python module, in build/python/leash. It holds the whole library, so that folder can be copied
 # anywhere.
-set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter to build the module for")
-find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
+if(NOT CMAKE_CROSSCOMPILING)
+  set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter to build the module for")
+  set(interpreter Interpreter)
+endif()
+find_package(Python3 REQUIRED COMPONENTS ${interpreter} Development.Module)
+set(PYBIND11_NOPYTHON ON)
 find_package(pybind11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)

@@ -113,6 +113,11 @@ Json parse_message(std::string_view text, const std::string& topic) {
   if (text.size() > kMaxMessageBytes) {
     throw Refusal(kMalformed, topic, fmt::format("is over {} bytes", kMaxMessageBytes));
   }
+  // Each takes some 60 bytes of memory.
+  constexpr int kMostArrays = 50'000;
+  if (std::ranges::count(text, '[') + std::ranges::count(text, '{') > kMostArrays) {
+    throw Refusal(kMalformed, topic, fmt::format("has over {} arrays and objects", kMostArrays));
+  }
   return Json::parse(text, nullptr, false);
 }
 

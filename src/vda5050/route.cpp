@@ -179,8 +179,9 @@ void Route::give_up(const std::string& why) {
 }
 
 // An edge's limit holds from where the robot must brake for its first node, until the robot has
-// left its last.
+// left its last. With no position, it would not know when its base had ended.
 Edge Route::slowest_edge(const Facts& facts) const {
+  if (step_ == Step::kDriving && facts.pose() == nullptr) return {ahead_.front().edge.id, 0};
   const Edge* slowest = nullptr;
   const auto heed = [&](const Edge& edge) {
     if (edge.max_m_s && (slowest == nullptr || edge.max_m_s < slowest->max_m_s)) slowest = &edge;

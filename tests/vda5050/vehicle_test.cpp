@@ -175,13 +175,17 @@ TEST_F(VehicleTest, AnEdgesLimitBeginsBeforeTheEdgeAndEndsAfterIt) {
   }
 }
 
-TEST_F(VehicleTest, WithNoPositionItHeedsEachEdgeThatItMayHaveReached) {
+TEST_F(VehicleTest, AsItsPositionAgesItSlowsEarlyAndThenStands) {
   Json order = line("a", 0, 0, 2, 2);
   order["edges"][1]["maxSpeed"] = 0.2;
   send(order);
+  move_to(8);
+  EXPECT_FALSE(limit);
   sees = false;
-  wait_for(9100ms);
+  wait_for(1100ms);
   EXPECT_EQ(limit, 0.2);
+  wait_for(1s);
+  EXPECT_EQ(limit, 0);
   send(instant("cancelOrder", "c"));
   EXPECT_FALSE(limit);
 }
@@ -317,7 +321,7 @@ TEST(Orders, WhatIsMalformedOrUnsupportedIsRefusedByItsField) {
   EXPECT_TRUE(read_order(changed("/edges/0/trajectory", nullptr).dump(), settings));
   EXPECT_TRUE(read_order(line("a", 0, 0, 999, 999).dump(), settings));
   EXPECT_FALSE(read_order(line("a", 0, 0, 1, 1000).dump(), settings));
-  EXPECT_FALSE(read_order(std::string(100'000, '[') + std::string(100'000, ']'), settings));
+  EXPECT_FALSE(read_order(std::string(50'000, '[') + std::string(50'000, ']'), settings));
 }
 
 TEST(Orders, ThetaIsAwaitedOrIgnoredAsTheConfigSays) {

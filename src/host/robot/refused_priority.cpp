@@ -39,7 +39,8 @@ std::string find_empty_budget() {
   const std::string group =
       text_after("/proc/self/cgroup", ":cpu:") + text_after("/proc/self/cgroup", ":cpu,cpuacct:");
   for (const std::string& folder : {group, std::string()}) {  // A container's own is at the top.
-    const std::string file = fmt::format("/sys/fs/cgroup/cpu{}/cpu.rt_runtime_us", folder);
+    const std::string file =
+        std::filesystem::path("/sys/fs/cgroup/cpu" + folder) / "cpu.rt_runtime_us";
     const std::string budget = text_after(file, "");
     if (!budget.empty()) return budget == "0" ? file : "";
   }

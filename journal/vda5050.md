@@ -1,0 +1,31 @@
+# Taking orders by VDA 5050
+
+Area: tasks. Status: current.
+
+## The problem
+
+Each site had to write a channel of its own for tasks. An earlier prototype was an agent of 51 lines in the robot's Python. It ran a three-node order
+from `vda-5050-lib`, with no updates, horizons or actions. It used the robot's own hold and limit, so either side lifted the other's. After its
+broker died, 59 of 100 robots kept a saved speed limit.
+
+The design follows the text of the standard's release 2.1.0. Release 3.0 exists, and was not built.
+
+## Decisions
+
+Only the last row's other way was built and seen to fail. The rest were argued.
+
+| question | chosen | the other way, and why not |
+| --- | --- | --- |
+| How much of the base is in the task queue? | One task. `Tasks::follow()` swaps in the next under one lock, with no brake. | The whole base, as in the prototype. A model's `done` would start the next edge before its speed limit stood, and one cancelled task would skip a waypoint. |
+| What shows that a node is reached? | The position in the frames. | The model's `done`. A fleet manager gives the floor behind `lastNodeId` to other vehicles, so a wrong `done` could cause a collision. Many models have no `done`. |
+| What does a stuck order look like? | Its nodes stay, with a fatal error. | Dropping them. An order with no nodes left reads as done. |
+| What outlasts a restart? | The pause. So the pause and the edge's limit are two sources in `orders/sources.h`. | The limit too, which is the prototype's bug. The order too: the robot may have been moved. |
+| Retained and repeated messages | Refused by MQTT's flag and by their ids, but for a pause. | By their timestamps, which come from another computer's clock. |
+| What is `paused`? | The fleet manager's own pause. | Any hold. A manager whose `startPause` was lost would then believe that it stood. |
+| Connecting | libmosquitto's blocking call, on a thread that an exit abandons after 2 s. | Its asynchronous call. By the source of 2.0.11, that takes a refused TLS connection for one in progress. It also blocks for the name's look-up. |
+| When does `cancelOrder` clear the nodes? | Once the robot stands. | At once, as first built. The unit tests passed. `vda-5050-lib` then reported the cancelled order as **done**, since it saw no nodes while the cancellation was still running. |
+
+## Cost
+
+Pacing is untouched, so no simulated figure changes. A robot with the table has two more threads. The tick thread gains one reading of the clock and one
+atomic store, which tell when the robot last stood. At 1 m/s and the default tolerance, a slow edge's limit begins about 1 m before its first node, and ends 0.5 m after its last.
