@@ -7,7 +7,7 @@ from collections.abc import Callable
 from datetime import datetime, timezone
 from typing import Any
 
-import paho.mqtt.client  # type: ignore[import]
+import paho.mqtt.client
 
 PATIENCE_S = 300
 Json = dict[str, Any]
