@@ -562,6 +562,21 @@ TEST(Logged, APlanThatWasSlowedBeyondTheTolerance) {
   EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
 }
 
+TEST(Logged, AnAxisRisesSlowlyOnlyToKeepToThePlansCurve) {
+  const auto starts = [](Velocity wanted, Velocity command) {
+    return follows(guard::Limits(), Step{kTickPeriod}, {}, wanted, command);
+  };
+  const Velocity wide{1'000'000, 1'000'000}, tight{100'000, 1'000'000};
+  EXPECT_TRUE(starts(wide, {30'000, 30'000}));
+  EXPECT_TRUE(starts(wide, {30'000, 60'000}));
+  EXPECT_TRUE(starts(tight, {6'000, 60'000}));
+  EXPECT_FALSE(starts(wide, {30'000, 20'000}));
+  EXPECT_FALSE(starts(wide, {20'000, 20'000}));
+  EXPECT_FALSE(starts(tight, {3'000, 30'000}));
+  EXPECT_FALSE(starts(tight, {3'000, 60'000}));
+  EXPECT_FALSE(starts(wide, {}));
+}
+
 TEST(Logged, ABadAnswerThatDrove) {
   Doctor run;
   for (records::Answer& answer : run.robot().answers) answer.bad = true;

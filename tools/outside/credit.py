@@ -171,6 +171,10 @@ def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> N
         faults.troubled(node, since, end) for node in (robot.name, *scenario.relays))
 
 
+def _between(speed: float, one: float, other: float) -> float:
+    return sorted((speed, one, other))[1]
+
+
 def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> bool:
     """Each command heads for its step of the answer as fast as the limits and margins allow."""
     first, before = lease.rows[0], lease.before
@@ -180,19 +184,29 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
     if before and before.source == "plan" and not robot.limits.only_times_out:
         lapse_us = robot.tick_start(first) + SPARE_US - robot.expires_us(before)
 
-    def reaches(speed: float, target: float, axis: Axis, command: float, row: Motor) -> bool:
+    def reaches(speed: float, targets: list[float], axis: Axis, command: float, row: Motor) -> bool:
         axes = [axis, Axis(axis.top, axis.rise * (1 - SLACK_US / TICK_US), axis.fall)]
         lapses_us = [lapse_us - PROMPT_US, lapse_us + PROMPT_US] if row is first else [0]
         if before in robot.renewed:  # The base cannot have braked.
             lapses_us.append(0)
         ends = [toward(speed, toward(braked(speed, us, each), target, each), each)
-                for each in (axes if stalled else axes[:1]) for us in lapses_us]
+                for each in (axes if stalled else axes[:1]) for us in lapses_us
+                for target in targets]
         return min(ends) - FOLLOWS <= command <= max(ends) + FOLLOWS
 
     def heads_for(v: float, w: float, step: list[float], scale: float, row: Motor) -> bool:
         linear, angular = robot.limits.axes
-        return reaches(v, step[0] * scale, linear, row.v, row) and reaches(
-            w, step[1] * scale, angular, row.w, row)
+        least_v, least_w = to_v, to_w = step[0] * scale, step[1] * scale
+        if to_v and to_w:  # An axis may head for less only to keep to the plan's curve.
+            us = lapse_us + PROMPT_US if row is first else 0
+            turn_rise = angular.rise * (1 - SLACK_US / TICK_US if stalled else 1)
+            in_step = braked(v, us, linear) + to_v * turn_rise / abs(to_w)
+            least_v = _between(to_v * row.w / to_w, _between(in_step, 0, to_v), to_v)
+            least_w = _between(to_w * row.v / to_v, _between(braked(w, us, angular), 0, to_w), to_w)
+            if (least_v, least_w) != (to_v, to_w):  # The ratios magnify the plan's rounding.
+                least_v, least_w = 0.999 * least_v, 0.999 * least_w
+        return reaches(v, [least_v, to_v], linear, row.v, row) and reaches(
+            w, [least_w, to_w], angular, row.w, row)
 
     def follows(steps: list[list[float]]) -> bool:
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
