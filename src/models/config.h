@@ -75,6 +75,21 @@ struct SeedInput {
   std::string name;
 };
 
+// What the robot is running, and what it can do. With them, a policy that samples passed every post
+// where it had hit half. They are off by default because a stock model does not know the inputs.
+// Name them for a model that can continue a plan (journal/committed-steps.md).
+struct RunningInputs {
+  std::string committed_name;
+  std::size_t steps = 20;
+  std::string count_name;  // How many of those steps the plan reaches into.
+  std::string delay_name;
+  std::string limits_name;
+
+  [[nodiscard]] bool any() const {
+    return !(committed_name.empty() && delay_name.empty() && limits_name.empty());
+  }
+};
+
 // A text that no other row ever has. A model that sends it back proves whose answer it gave.
 // KServe's requests have an id of their own, so there it is off by default: it shows only that the
 // rows of this one output keep their order (journal/model-calls.md).
@@ -133,6 +148,7 @@ struct Config {
   InstructionInput instruction;
   BudgetInput budget;
   SeedInput seed;
+  RunningInputs running;
   Output output;
 
   [[nodiscard]] bool sends_jpegs() const {

@@ -7,7 +7,9 @@
 
 #include "base/random.h"
 #include "base/time.h"
+#include "base/try.h"
 #include "models/image.h"
+#include "models/running.h"
 #include "wire/channel.h"
 
 namespace leash::models {
@@ -157,6 +159,8 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
     const std::array seed{static_cast<double>(observation.seed())};
     made.emplace_back(number_tensor(config.seed.name, Type::kInt64, seed));
   }
+  const Tensors running = TRY(running_inputs(config, observation));
+  made.insert(made.end(), running.begin(), running.end());
   Tensors inputs;
   for (Result<Tensor>& tensor : made) {
     if (!tensor) return tl::unexpected(tensor.error());
@@ -181,6 +185,7 @@ wire::Observation sample_observation(const Config& config, std::size_t sample) {
   wire::Observation observation;
   observation.set_instruction(config.instruction.warm_up);
   observation.set_seed(sample);
+  if (config.running.any()) *observation.mutable_running() = sample_running();
   observation.mutable_state()->Resize(wire::kMaxStateValues, 0);
   std::string rgb(kColours * image.width * image.height, '\x80');
   if (sample > 0) {

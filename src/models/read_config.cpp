@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "config/unnamed.h"
+#include "guard/limits.h"
 #include "models/models.h"
 #include "server/learn/curve.h"
 #include "wire/network.h"
@@ -149,6 +150,19 @@ Tensor read_constant(config::Table table, InputNames& names) {
   return number_tensor(names.read_required(table), type, values);
 }
 
+RunningInputs read_running(config::Table model, InputNames& names) {
+  config::Table committed = model.table("committed");
+  RunningInputs running{.committed_name = names.read(committed, ""),
+                        .count_name = names.read(committed, "", "count_name"),
+                        .delay_name = names.read(model.table("delay"), ""),
+                        .limits_name = names.read(model.table("limits"), "")};
+  running.steps = committed.integer("steps", static_cast<std::int64_t>(running.steps),
+                                    {1, guard::kMaxPlanSteps});
+  if (committed.has("count_name") || committed.has("steps"))
+    committed.require("name", R"("committed")");
+  return running;
+}
+
 void read_inputs(config::Table model, Config& config) {
   InputNames names(config.url.protocol);
   read_images(model, names, config);
@@ -166,6 +180,7 @@ void read_inputs(config::Table model, Config& config) {
   config.instruction.warm_up = instruction.text("warm_up", config.instruction.warm_up);
   config.budget.name = names.read(model.table("budget"), "");
   config.seed.name = names.read(model.table("seed"), "");
+  config.running = read_running(model, names);
   config::Table echo = model.table("echo");
   config.echo = {names.read(echo, config.echo.name), echo.has("name")};
   if (config.url.protocol == Protocol::kOpenpi && config.echo.name.empty() &&

@@ -136,6 +136,10 @@ void FrameSender::send_frame(Instant now, RelayLink& to, const CameraFrame& fram
     view.set_image(image.data(), image.size());
   }
   observation.set_goal_digest(pilot_.goal_digest());
+  if (Commitment& commitment = pilot_.commitment(); commitment.wanted()) {
+    *observation.mutable_running() = commitment.tell(
+        frame.number, frame.captured, pilot_.settings().limits, pilot_.speed_limit_um_s());
+  }
 
   wire::Frame& sent = *last_frame_.mutable_frame();
   sent.Clear();

@@ -26,6 +26,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       random_(seed),
       boot_(seed),
       shadow_(options.shadow),
+      wants_running_(options.wants_running),
       next_lending_(now) {
   set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
                                        : options.sites);
@@ -188,6 +189,7 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_slots(model_.capacity().slots);
   offer.set_timed(model_.timed());
   offer.set_follows_places(true);
+  offer.set_wants_running(wants_running_);
   if (sites_.shared()) {
     offer.set_worth(static_cast<float>(worth_to(to)));
     offer.set_round_trip_us(wire::to_wire(to.round_trip));

@@ -78,6 +78,7 @@ class Lender {
   Random random_;
   std::uint64_t boot_;
   bool shadow_;
+  bool wants_running_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
   wire::Farewell farewell_;

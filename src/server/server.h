@@ -21,7 +21,8 @@ struct Options {
   // is off by default because a model that queues its calls loses 3 to 15% of its metres. Raise it
   // to what the model really runs at once (journal/measuring-models.md).
   int slots = 1;
-  int max_batch = 1;  // The most rows in one call: see models::Config.
+  int max_batch = 1;           // The most rows in one call: see models::Config.
+  bool wants_running = false;  // The model takes wire::Observation::running.
   Warn warn = [](const std::string&) {};
   std::vector<wire::Site> sites;  // That share it. If there are any, `relays` is not used.
   std::string home;               // The one that it stands at, if any.

@@ -1,6 +1,7 @@
 #include "models/inputs.h"
 
 #include "models/helpers.h"
+#include "models/running.h"
 
 namespace leash::models {
 namespace {
@@ -46,6 +47,47 @@ TEST(Inputs, TellTheBudgetInMillisecondsIfItHasAName) {
   const Tensors inputs =
       inputs_for("batch = true\nbudget.name = 'left'", {plain_jpeg(8, 8, kRed)}).value();
   EXPECT_EQ(inputs.back(), float_tensor("left", {1, 1}, std::array{412.5F}));
+}
+
+// 50 ms are left of a step at 1 m/s, and then come 200 ms at 0.5 m/s and 1 rad/s.
+Result<Tensors> running_for(const std::string& keys) {
+  wire::Observation observation = observation_marked(0);
+  wire::Running& running = *observation.mutable_running() = sample_running();
+  running.set_step_us(200'000);
+  running.set_passed_us(150'000);
+  running.set_delay_us(362'500);
+  for (const int half : {0, 1}) {
+    running.add_linear_um_s(1'000'000 - half * 500'000);
+    running.add_angular_urad_s(half * 1'000'000);
+  }
+  return request_for("committed = { name = 'c', steps = 4, count_name = 'n' }\n" + keys,
+                     observation);
+}
+
+TEST(Inputs, TellTheCommittedStepsFromTheCaptureOnInTheModelsOwnUnits) {
+  const Tensors inputs = running_for(R"(delay.name = 'd'
+      limits.name = 'l'
+      output = { linear_scale = 0.5, angular_scale = -2 })")
+                             .value();
+  EXPECT_EQ(describe(inputs[3]), R"("c" FP32 [4, 2])");
+  EXPECT_THAT(*floats_of(inputs[3]),
+              Pointwise(FloatNear(1e-6), {1.5, -0.25, 1.0, -0.5, 1.0, -0.5, 0.0, 0.0}));
+  EXPECT_THAT(*numbers_of(inputs[4]), ElementsAre(3));
+  EXPECT_THAT(*numbers_of(inputs[5]), ElementsAre(362.5));
+  EXPECT_THAT(*numbers_of(inputs[6]), ElementsAre(1, 1.5, 1.5, 3, 4, 6, 0));
+}
+
+TEST(Inputs, AWaypointModelGetsThemAsAPathFromTheRobot) {
+  const auto x = [](double turn) { return 0.05 + 0.5 * std::sin(turn); };
+  const auto y = [](double turn) { return 0.5 - 0.5 * std::cos(turn); };
+  EXPECT_THAT(*floats_of(running_for("output.kind = 'waypoints'").value()[3]),
+              Pointwise(FloatNear(1e-4),
+                        {x(0.05), y(0.05), x(0.15), y(0.15), x(0.2), y(0.2), x(0.2), y(0.2)}));
+}
+
+TEST(Inputs, NothingIsMadeUpForARobotThatDoesNotSayWhatItIsRunning) {
+  EXPECT_THAT(error_of(request_for("limits.name = 'l'", observation_marked(0))),
+              HasSubstr("upgrade the robot"));
 }
 
 TEST(Inputs, AWideImageIsPaddedOrStretched) {

@@ -37,6 +37,7 @@ ServerConfig read_server_config(config::Table root) {
                       .relays = membership.relays,
                       .slots = static_cast<int>(root.integer("slots", 1, {1, 64})),
                       .max_batch = static_cast<int>(model.max_batch),
+                      .wants_running = model.running.any(),
                       .warn = warn,
                       .sites = membership.key.sites(),
                       .home = read_home(root, membership.key),

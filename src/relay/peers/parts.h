@@ -43,6 +43,7 @@ struct Parts {
   Fitness fitness;
   Overload overload;
   Supply supply;
+  Instant running_wanted_until = Instant::min();  // By some server's model.
   Replica replica;
   Marshal marshal{replica, fleet, pool};
 };

@@ -92,6 +92,7 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
   echo.set_throttle_ms(parts_.overload.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
+  echo.set_wants_running(robot.heard() < parts_.running_wanted_until);
   robot.send_echo(message, unasked,
                   parts_.options.uplink == Uplink::kAll && !parts_.overload.sheds());
 }

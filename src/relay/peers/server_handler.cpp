@@ -78,6 +78,7 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
         parts_.overload.round_trip(now, Duration(offer.path_us()), from_seconds(server.path_s()))));
   }
   if (!parts_.pool.on_offer(now, server, offer)) return;
+  if (offer.wants_running()) parts_.running_wanted_until = now + kForgetPeerAfter;
   if (server.is_shadow())
     return parts_.shadows.on_offer(server, cleared ? offer.shadow_slots() : 0);
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());

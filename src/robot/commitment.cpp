@@ -1,0 +1,51 @@
+#include "robot/commitment.h"
+
+#include <algorithm>
+
+namespace leash::robot {
+namespace {
+
+// A robot that has had no lease for longer is too far behind its plan.
+constexpr Duration kLongestGap = 500ms;
+constexpr int kDelaysAveraged = 4;
+
+}  // namespace
+
+void Commitment::on_start(Instant now, const wire::Plan& plan, Instant captured) {
+  if (!wanted_) return forget();
+  delay_ += (now - captured - delay_) / (delay_ == 0s ? 1 : kDelaysAveraged);
+  const bool continues = FrameNumber{plan.frame().number()} > told_before_;
+  // One that ends before the next plan could start would guide no step that drives.
+  if (!continues && ends() > now + delay_) return;
+  plan_ = plan;
+  captured_ = captured;
+  told_before_ = told_;
+}
+
+wire::Running Commitment::tell(FrameNumber frame, Instant captured, const guard::Limits& limits,
+                               std::int32_t speed_limit_um_s) {
+  told_ = frame;
+  wire::Running running;
+  running.set_delay_us(static_cast<std::uint32_t>(delay_.count()));
+  for (const std::int32_t micro :
+       {std::min({limits.linear.max_per_s, limits.top.linear_um_s, speed_limit_um_s}),
+        std::min(limits.angular.max_per_s, limits.top.angular_urad_s), limits.linear.accel_per_s2,
+        limits.angular.accel_per_s2, limits.linear.brake_per_s2, limits.angular.brake_per_s2,
+        limits.min_radius_um}) {
+    running.add_limits(static_cast<float>(micro / 1e6));
+  }
+  if (captured - drove_at_ > kLongestGap || captured >= ends()) forget();
+  if (plan_.linear_um_s().empty()) return running;
+
+  const Duration step(plan_.step_us());
+  const Duration passed = captured - captured_;
+  running.set_step_us(plan_.step_us());
+  running.set_passed_us(static_cast<std::uint32_t>((passed % step).count()));
+  for (auto nth = static_cast<int>(passed / step); nth < plan_.linear_um_s_size(); ++nth) {
+    running.add_linear_um_s(plan_.linear_um_s(nth));
+    running.add_angular_urad_s(plan_.angular_urad_s(nth));
+  }
+  return running;
+}
+
+}  // namespace leash::robot

@@ -1,0 +1,79 @@
+"""The inputs that tell a model what its robot is running."""
+import time
+
+import numpy as np
+
+from rig import SMALL, Kserve, Openpi, now, steady, wait_for
+
+RUNNING = SMALL + """committed = { name = "committed", steps = 30, count_name = "count" }
+delay.name = "delay_ms"
+limits.name = "limits"
+"""
+APART = 4
+
+
+def left_or_right(inputs):
+    """Samples a side on which to pass the next post, guided by the committed steps."""
+    time.sleep(0.35)
+    x, y, heading = map(float, inputs["observation/state"][:3])
+    post = ((x - 0.3) // APART + 1) * APART
+
+    def path(side):
+        place, yaw, plan = complex(x, y), heading, []
+        for _ in range(30):
+            lane = side * 0.6 if -0.3 < post - place.real < 1.6 else 0
+            turn = float(np.clip(2 * (np.arctan2(lane - place.imag, 0.9) - yaw), -1.2, 1.2))
+            plan.append((0.6, turn))
+            yaw += turn * 0.1
+            place += 0.06 * np.exp(1j * yaw)
+        return np.float32(plan)
+
+    left, right = path(1), path(-1)
+    for_left = (y + np.tan(heading)) / 0.3
+    if "committed" in inputs:
+        off_left, off_right = (np.square(plan - inputs["committed"])[:inputs["count"][0]].sum()
+                               for plan in (left, right))
+        for_left += 10 * (off_right - off_left)
+    return {"actions": left if np.random.random() < 0.5 + 0.5 * np.tanh(for_left) else right}
+
+
+def test_a_policy_that_samples_keeps_to_the_side_that_it_chose(site):
+    site.server(Kserve(left_or_right).url, RUNNING, slots=42)
+    robots = [site.robot() for _ in range(7)]
+    posts = APART * np.arange(1, 5)
+    while robots:
+        time.sleep(1)
+        robots = [robot for robot in robots
+                  if not any(tick[3] > posts[-1] + 0.5 for tick in robot.ticks(now() - 1))]
+    gaps = []
+    for robot in site.robots:
+        *_, x, y, _ = np.array(robot.ticks()).T
+        gaps += [np.hypot(x - post, y).min() for post in posts]
+    assert sum(gap < 0.3 for gap in gaps) <= 1, sorted(gaps)
+
+
+def test_a_model_that_joins_a_driving_fleet_is_told_its_steps_delay_and_limits(site):
+    told = []
+
+    async def policy(inputs):
+        told.append(inputs)
+        return {"actions": steady(0.5, 0.1)}
+
+    def is_told(condition):
+        return wait_for(lambda: [inputs for inputs in told if condition(inputs)], 30)[0]
+
+    stock = site.server(Kserve(lambda _: {"actions": steady(0.5, 0.1)}).url)
+    robot = site.robot(limits="max_speed = 0.8\nmin_turn_radius_m = 1").drives()
+    site.server(Openpi(policy).url, RUNNING)
+    stock.terminate()
+    inputs = is_told(lambda inputs: inputs["count"][0] > 0)
+    count = inputs["count"][0]
+    assert np.allclose(inputs["committed"][:count], [0.5, 0.1])
+    assert not inputs["committed"][count:].any()
+    assert 0 < inputs["delay_ms"][0] <= 1000
+    assert np.allclose(inputs["limits"], [0.8, 1.5, 1.5, 3, 4, 6, 1])
+
+    robot.do("robot.set_speed_limit(0.25)")
+    is_told(lambda inputs: inputs["limits"][0] == 0.25)
+    robot.do("robot.set_task('anew')")
+    assert is_told(lambda inputs: inputs["prompt"] == "anew")["count"][0] == 0
