@@ -1,0 +1,25 @@
+"""A short version of examples/pillars. It waits for tasks to end, and sets them no pace."""
+import os
+import re
+import sys
+
+from rig import BUILD, ROOT, free_port
+
+EXAMPLE = ROOT / "examples/pillars"
+
+
+def test_a_net_that_is_trained_from_pixels_finds_the_pillars(make_site):
+    site = make_site(relays=0)
+    run = site.spawn("run", sys.executable, "-B", EXAMPLE / "run.py", "--updates", 1000,
+                     "--robots", 2, "--tasks", 2, "--ms", 72, "--seconds", 200, "--out", "out",
+                     "--address", f"127.0.0.1:{free_port()}",
+                     env={"PATH": f"{BUILD}:{os.environ['PATH']}"})
+    assert run.wait() == 0, site.said("run")
+    # A robot that a stall leaves to roll on could end one too far off.
+    assert int(re.search(r"(\d+) tasks done", site.said("run"))[1]) >= 2, site.said("run")
+    assert (site.folder / "out/72ms/path.png").stat().st_size > 0
+
+
+def test_its_glue_is_at_most_40_lines():
+    glue = "".join((EXAMPLE / name).read_text() for name in ("robot.py", "serve.py"))
+    assert len([line for line in glue.splitlines() if line]) <= 40
