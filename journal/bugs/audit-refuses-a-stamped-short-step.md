@@ -1,0 +1,11 @@
+# The audit refused a rightly shortened brake step on a base that reads stamps
+
+Area: lab. Status: fixed.
+
+**Found by** search seed 3310804, as a broken P3: "it did not brake at the full rate".
+
+**Cause.** A pause made a lease's last command leave 16 ms late. The first brake step was due at the lease's expiry, 6.9 ms later, so the guard took a
+quarter step, as P4 demands. The audit took the time until the controller's next look after that expiry, and found room for a whole one. The robot
+cannot know when the controller looks.
+
+**Fix.** The audit allows for the base's lag. It still times the whole stop against 300 ms.
