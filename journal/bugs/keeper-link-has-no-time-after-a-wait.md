@@ -17,3 +17,12 @@ The other design was to take the round trip off the longest wait. It was not bui
 **Test.** `Gap.ATickThatWasPutOffLeavesTheLinkItsWholeTime`, and `Sim.ShortStallsInARampCostNoTickOnAKeepersSlowLink`.
 
 **Cost.** None while no tick is put off.
+
+## The same at a lease's ends
+
+Search seed 3310936 lost a tick to a stall of 8.7 ms, on a round trip of 6 ms. A schedule left 14 ms before the age limit, and before an eased lease's
+expiry. That is a stall and 2 ms of link, and a keeper's link may take 8. Both margins are now a whole tick on a keeper.
+`AShortStallCostsNoTickOnAKeepersSlowLinkAtEitherEndOfALease` loses six ticks without that.
+
+With 100 keepers on 25 servers of 350 ms, it costs nothing at the defaults, 1.5% at an expiry of 1,500 ms, and 14% with an eased stop at 500 ms. A margin
+that followed the measured round trip would win most of that back on a quick link, but a lease's length would then vary while the robot runs.

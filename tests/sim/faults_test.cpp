@@ -55,6 +55,27 @@ TEST(Sim, ShortStallsInARampCostNoTickOnAKeepersSlowLink) {
   EXPECT_EQ(run.report.verdict.missed_ticks, 0);
 }
 
+TEST(Sim, AShortStallCostsNoTickOnAKeepersSlowLinkAtEitherEndOfALease) {
+  for (const char* limits :
+       {"stop_within_m = 0.05", "expire_after_ms = 800, accept_within_ms = 400"}) {
+    const Simulated run(fmt::format(R"(
+      duration_s = 60
+      limits = {{{}}}
+      robots = [{{count = 16, base = "keeper", base_link_ms = 3.6, camera_fps = 29}}]
+      servers = [{{count = 32}}]
+      [[faults]]
+      kind = "pause"
+      target = "pickers"
+      at_s = 1
+      at_step = "sending"
+      share = 0.1
+      hold_ms = 11)",
+                                    limits));
+    EXPECT_EQ(run.report.verdict.missed_ticks, 0) << limits;
+    EXPECT_GT(run.report.metres, 5);
+  }
+}
+
 TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   const auto metres_with = [](int cpu_factor) {
     return Simulated(fmt::format(R"(
