@@ -7,7 +7,7 @@ if(NOT LEASH_CLUSTER)
   return()
 endif()
 
-set(node_commands keys.cpp log.cpp nodes.cpp order.cpp watch.cpp)
+set(node_commands keys.cpp log.cpp log_folders.cpp nodes.cpp order.cpp replay.cpp watch.cpp)
 add_library(leash_node_commands STATIC ${node_commands})
 target_link_libraries(leash_node_commands PUBLIC
   leash_archive
@@ -16,6 +16,7 @@ target_link_libraries(leash_node_commands PUBLIC
   leash_ops
   leash_relay_host
   leash_remote_models
+  leash_replay
   leash_server_host
 )
 if(NOT LEASH_LAB)

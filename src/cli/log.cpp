@@ -1,17 +1,18 @@
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/log_folders.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "log/copy.h"
 #include "log/images.h"
 #include "log/inspect/inspect.h"
 #include "log/inspect/moment.h"
+#include "log/inspect/rosbag.h"
 #include "log/inspect/wall_time.h"
 #include "log/manifest.h"
 
@@ -21,7 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct LogFlags {
-  std::vector<fs::path> folders;  // For `verify`.
+  std::vector<fs::path> folders;  // For the verbs that take several.
   fs::path folder;
   std::string time;
   std::string from;
@@ -31,6 +32,9 @@ struct LogFlags {
   fs::path csv;
   fs::path mcap;
   fs::path stops;
+  fs::path track;
+  fs::path rosbag;
+  fs::path frames;
 };
 
 Exit exit_after(const log::Findings& findings) {
@@ -46,40 +50,8 @@ Exit worse(Exit one, Exit other) {
   return std::ranges::max(one, other, {}, rank);
 }
 
-Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
-  std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
-  if (!TRY(log::list_segments(*disk)).empty()) return disk;
-  return fail(
-      "{} holds no .leashlog file; name a robot's [log] folder, or its folder in an archive",
-      folder.string());
-}
-
-Result<log::Window> read_window(io::Disk& disk, const LogFlags& arguments) {
-  log::Window window;
-  if (arguments.from.empty() && arguments.to.empty()) return window;
-  const WallTime last_day = end_of(TRY(log::index_boots(disk)));
-  if (!arguments.from.empty()) window.from = TRY(log::parse_time(arguments.from, last_day));
-  if (!arguments.to.empty()) window.to = TRY(log::parse_time(arguments.to, last_day));
-  if (window.from <= window.to) return window;
-  return fail("--from {} is after --to {}", log::local_text(window.from),
-              log::local_text(window.to));
-}
-
-Result<std::ofstream> create(const fs::path& path) {
-  if (log::parse_segment({path.filename()})) return fail("will not write over {}", path.string());
-  if (std::ofstream file(path, std::ios::binary); file) return file;
-  return fail("cannot write {}: {}", path.string(), std::strerror(errno));
-}
-
-Result<> flush(std::ostream& out, const fs::path& name) {
-  if (out.flush()) return {};
-  out.clear();
-  out.put('\n').flush();  // errno may have changed since the failure, and this sets it again.
-  return fail("cannot write {}: {}", name.string(), std::strerror(errno));
-}
-
 Result<> save(const fs::path& path, const std::string& bytes) {
-  std::ofstream file = TRY(create(path));
+  std::ofstream file = TRY(create_output(path));
   return flush(file << bytes, path);
 }
 
@@ -95,7 +67,7 @@ Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) 
 }
 
 Result<Exit> show(io::Disk& disk, const LogFlags& arguments) {
-  const log::Window window = TRY(read_window(disk, arguments));
+  const log::Window window = TRY(read_window({&arguments.folder, 1}, arguments.from, arguments.to));
   const log::Findings findings = TRY(log::show(disk, window, std::cout));
   return tell_what_lacks(disk, window, std::cout).map([&] { return exit_after(findings); });
 }
@@ -106,22 +78,6 @@ Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
     return true;
   };
   return log::follow(disk, wait, std::cout).map(exit_after);
-}
-
-// What else `ARCHIVE/*` names: the notes on its keyring, and the file system's own folder.
-// Robots' own logs may have their restraints beside them.
-bool is_beside_logs(const fs::path& path) {
-  std::error_code unknown;
-  const fs::path name = (path / "").parent_path().filename();
-  return name == "lost+found" || name.extension() == ".restraints" ||
-         (fs::is_regular_file(path, unknown) && !log::parse_segment({path.filename()}));
-}
-
-bool awaits_first_segment(const fs::path& folder) {
-  const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
-  return files && std::ranges::all_of(*files, [](const io::FileInfo& file) {
-           return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension);
-         });
 }
 
 // An archive's folder that lists segments, and has none.
@@ -165,17 +121,18 @@ Result<Exit> verify(const LogFlags& arguments) {
   return worst;
 }
 
-Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, const fs::path& path) {
+Result<> save_image(io::Disk& disk, WallTime time, const std::vector<log::Moment>& moments,
+                    const fs::path& path) {
   if (moments.size() != 1) return fail("there is no single frame for that time");
   const log::Moment& moment = moments.front();
   if (!moment.plan) return fail("the log has no plan from before that time, so no image");
   const std::optional<log::Image> image =
-      TRY(log::ImageIndex::make(disk))
+      TRY(log::ImageIndex::make(disk, time - 24h, time))
           .find(BootId{moment.boot.id()}, FrameNumber{moment.plan->frame()});
   if (!image) {
     return fail(
         "that frame is not in the ring, which keeps the latest on the robot, and only some of "
-        "those under `images_gb_a_day`");
+        "those under `images_gb_a_day`, nor in a clip");
   }
   TRY(save(path, image->jpeg()));
   const auto save_beside = [&](const std::string& name, const std::string& jpeg) -> Result<> {
@@ -215,34 +172,107 @@ Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
   }
   if (logged == 1)
     std::erase_if(moments, [](const auto& one) { return one.last_record.has_value(); });
-  if (!arguments.image.empty()) TRY(save_image(disk, moments, arguments.image));
+  if (!arguments.image.empty()) TRY(save_image(disk, time, moments, arguments.image));
   return exit;
 }
 
-Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
-  if (arguments.csv.empty() && arguments.mcap.empty() && arguments.stops.empty())
-    return fail("give --csv FILE or --mcap FILE, or --stops FILE");
-  const log::Window window = TRY(read_window(disk, arguments));
-  log::Findings findings;
-  for (const auto& [path, write] : {std::pair(arguments.csv, &log::export_csv),
-                                    {arguments.mcap, &log::export_mcap},
-                                    {arguments.stops, &log::export_stops}}) {
-    if (path.empty()) continue;
-    std::ofstream file = TRY(create(path));
-    findings = TRY(write(disk, window, file));
-    TRY(flush(file, path));
+Result<> check_is_new(const fs::path& folder) {
+  if (std::error_code error; !fs::exists(folder, error) || fs::is_empty(folder, error)) return {};
+  return fail("{} is not empty; name a new folder", folder.string());
+}
+
+// Writes files from several logs, of which one is open at a time.
+class Export {
+ public:
+  using Add =
+      std::function<Result<log::Findings>(io::Disk&, log::Window, std::ostream&, bool first)>;
+
+  Export(std::vector<fs::path> folders, log::Window window)
+      : folders_(std::move(folders)), window_(window), findings_(folders_.size()) {}
+
+  Result<> write(const fs::path& path, const Add& add, const std::function<void()>& finish = {}) {
+    if (path.empty()) return {};
+    std::ofstream file = TRY(create_output(path));
+    for (std::size_t i = 0; i < folders_.size(); ++i) {
+      const std::unique_ptr<io::Disk> disk = TRY(open_log(folders_[i]));
+      findings_[i].add(TRY(add(*disk, window_, file, i == 0)));
+    }
+    if (finish) finish();
+    return flush(file, path);
   }
-  for (const std::string& what : findings.damage) std::cerr << what << '\n';
-  for (const std::string& what : findings.unknown) std::cerr << what << '\n';
-  TRY(tell_what_lacks(disk, window, std::cerr));
-  return exit_after(findings);
+
+  [[nodiscard]] Result<Exit> tell_findings() const {
+    Exit worst = Exit::kWell;
+    for (std::size_t i = 0; i < folders_.size(); ++i) {
+      std::ostringstream words;
+      for (const std::string& what : findings_[i].damage) words << what << '\n';
+      for (const std::string& what : findings_[i].unknown) words << what << '\n';
+      const std::unique_ptr<io::Disk> disk = TRY(open_log(folders_[i]));
+      TRY(tell_what_lacks(*disk, window_, words));
+      if (folders_.size() > 1 && !words.str().empty()) std::cerr << folders_[i].string() << ":\n";
+      std::cerr << words.str();
+      worst = worse(worst, exit_after(findings_[i]));
+    }
+    return worst;
+  }
+
+ private:
+  std::vector<fs::path> folders_;
+  log::Window window_;
+  std::vector<log::Findings> findings_;  // For each.
+};
+
+Result<Exit> export_logs(const LogFlags& arguments) {
+  if (arguments.csv.empty() && arguments.mcap.empty() && arguments.stops.empty() &&
+      arguments.track.empty() && arguments.rosbag.empty() && arguments.frames.empty()) {
+    return fail(
+        "give --csv FILE or --mcap FILE, or one of --rosbag, --track, --stops and --frames");
+  }
+  const std::vector<fs::path> folders = logs_among(arguments.folders);
+  if (folders.size() > 1 && !arguments.mcap.empty()) {
+    return fail("--mcap takes one robot; for an MCAP file of several, give --rosbag FILE");
+  }
+  Export all(folders, TRY(read_window(folders, arguments.from, arguments.to)));
+  if (!arguments.frames.empty()) {
+    TRY(check_is_new(arguments.frames));
+    std::error_code told_below;
+    fs::create_directories(arguments.frames, told_below);
+    const log::Save beside = [&](const std::string& name, const std::string& bytes) {
+      return save(arguments.frames / name, bytes);
+    };
+    const auto add = [&](io::Disk& disk, log::Window window, std::ostream& out, bool) {
+      return log::export_frames(disk, window, out, beside);
+    };
+    TRY(all.write(arguments.frames / "frames.jsonl", add));
+  }
+  std::optional<log::Rosbag> bag;
+  const auto add_to_bag = [&](io::Disk& disk, log::Window window, std::ostream& out, bool first) {
+    return (first ? bag.emplace(out) : *bag).add_robot(disk, window);
+  };
+  const auto write_mcap = [](io::Disk& disk, log::Window window, std::ostream& out, bool) {
+    return log::export_mcap(disk, window, out);
+  };
+  TRY(all.write(arguments.csv, log::export_csv));
+  TRY(all.write(arguments.stops, log::export_stops));
+  TRY(all.write(arguments.track, log::export_track));
+  TRY(all.write(arguments.mcap, write_mcap));
+  TRY(all.write(arguments.rosbag, add_to_bag, [&] { bag->finish(); }));
+  return all.tell_findings();
+}
+
+Result<Exit> list_clips(const LogFlags& arguments) {
+  const std::vector<fs::path> folders = logs_among(arguments.folders);
+  const log::Window window = TRY(read_window(folders, arguments.from, arguments.to));
+  log::Findings findings;
+  for (const fs::path& folder : folders) {
+    const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
+    findings.add(TRY(log::show_clips(*disk, window, std::cout)));
+  }
+  return flush(std::cout, "the output").map([&] { return exit_after(findings); });
 }
 
 Result<Exit> copy(io::Disk& disk, const LogFlags& arguments) {
-  if (std::error_code error;
-      fs::exists(arguments.copy, error) && !fs::is_empty(arguments.copy, error)) {
-    return fail("{} is not empty; name a new folder", arguments.copy.string());
-  }
+  TRY(check_is_new(arguments.copy));
   const std::unique_ptr<io::Disk> to = TRY(io::make_disk(arguments.copy));
   return log::copy_log(disk, *to).map([] { return Exit::kWell; });
 }
@@ -290,16 +320,31 @@ void add_log(CLI::App& app) {
   add("copy", "Copy the log and its images, even while the robot drives", " incident-12", copy)
       .add_option("TO", arguments->copy, "A new folder")
       ->required();
-  add_command(family, "verify", "Check that nothing is damaged or missing. Exits with 1 if it is",
-              example("verify", ""), [arguments] { return verify(*arguments); })
-      .add_option("FOLDER", arguments->folders, "The folders of one or more logs")
-      ->required();
+  const auto add_for_several = [&](const std::string& verb, const std::string& summary,
+                                   std::string_view rest, auto action) -> CLI::App& {
+    CLI::App& command =
+        add_command(family, verb, summary, example(verb, rest), [=] { return action(*arguments); });
+    command.add_option("FOLDER", arguments->folders, "The folders of one or more logs")->required();
+    return command;
+  };
+  add_for_several("verify", "Check that nothing is damaged or missing. Exits with 1 if it is", "",
+                  verify);
+  add_window(add_for_several("clips", "List the clips, with the incidents that they are of", "",
+                             list_clips));
 
-  CLI::App& export_command = add("export", "Write each tick's command to CSV, or MCAP for Foxglove",
-                                 " --from 14:00 --to 14:10 --mcap stop.mcap", export_log);
+  CLI::App& export_command =
+      add_for_several("export", "Write commands, poses and frames to CSV or MCAP",
+                      " --from 14:00 --to 14:10 --rosbag stop.mcap", export_logs);
   add_window(export_command);
-  export_command.add_option("--csv", arguments->csv, "The CSV file to write");
-  export_command.add_option("--mcap", arguments->mcap, "The MCAP file to write");
+  export_command.add_option("--csv", arguments->csv, "A CSV file to write, of each tick's command");
+  export_command.add_option("--mcap", arguments->mcap,
+                            "An MCAP file to write, of one robot's messages in JSON");
+  export_command.add_option("--rosbag", arguments->rosbag,
+                            "An MCAP file to write, for ROS 2's tools");
+  export_command.add_option("--track", arguments->track,
+                            "A CSV file to write, of poses and odometry");
+  export_command.add_option("--frames", arguments->frames,
+                            "A new folder, for each kept frame's JPEG, state and plan");
   export_command.add_option("--stops", arguments->stops,
                             "A CSV file to write, of the stops that odometry timed");
 }

@@ -11,12 +11,15 @@
 
 namespace leash::cli {
 
+template <typename Config>
+using NodeAction = std::type_identity_t<std::function<Result<Exit>(const Config&)>>;
+
 // `read` takes the config's keys, which then go to `run`, or with --check to `show`.
 template <typename Config>
-void add_node_command(CLI::App& app, const std::string& node, const std::string& summary,
-                      Config (*read)(config::Table), Result<Exit> (*run)(const Config&),
-                      Result<Exit> (*show)(const Config&),
-                      const std::string& check_summary = "Show what the config says, and exit") {
+CLI::App& add_node_command(
+    CLI::App& app, const std::string& node, const std::string& summary,
+    Config (*read)(config::Table), NodeAction<Config> run, NodeAction<Config> show,
+    const std::string& check_summary = "Show what the config says, and exit") {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto check = std::make_shared<bool>();
   CLI::App& command = add_command(
@@ -29,6 +32,7 @@ void add_node_command(CLI::App& app, const std::string& node, const std::string&
       });
   command.add_option("CONFIG", *file, fmt::format("The {}'s config file", node))->required();
   command.add_flag("--check", *check, check_summary);
+  return command;
 }
 
 }  // namespace leash::cli

@@ -4,6 +4,7 @@
 #include "archive/service.h"
 #include "archive/voucher.h"
 #include "cli/node_command.h"
+#include "cli/replay.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
@@ -164,10 +165,15 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
 void add_nodes(CLI::App& app) {
   add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
                    host::read_relay_config, run_relay, show_relay);
-  add_node_command(app, "server",
-                   "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
-                   host::read_server_config, run_server, check_model,
-                   "Make one call to the model, explain any mismatch, and exit");
+  const auto replay = std::make_shared<ReplayFlags>();
+  const auto serve = [replay](const host::ServerConfig& config) {
+    return replay->folders.empty() ? run_server(config) : run_replay(config.model, *replay);
+  };
+  CLI::App& server = add_node_command(
+      app, "server", "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
+      host::read_server_config, serve, check_model,
+      "Make one call to the model, explain any mismatch, and exit");
+  replay->add_to(server);
   add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
                    archive::read_service_config, run_archive, show_archive);
 }

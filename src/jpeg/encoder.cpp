@@ -55,15 +55,17 @@ std::uint8_t* room_for(int width, int height, std::vector<std::uint8_t>& memory)
 }
 
 // libyuv scales pixels of four bytes. It names formats by their last byte first.
-Bitmap widen(const Raw& raw, std::vector<std::uint8_t>& memory) {
-  const auto* in = reinterpret_cast<const std::uint8_t*>(raw.bytes.data());
+Bitmap widen(const Raw& raw, int top, int rows, std::vector<std::uint8_t>& memory) {
   const int row = raw.row_bytes();
-  const auto through = [&](auto convert, auto... second_plane) {
-    std::uint8_t* out = room_for(raw.width, raw.height, memory);
-    convert(in, row, second_plane..., out, 4 * raw.width, raw.width, raw.height);
-    return Bitmap{out, raw.width, raw.height, JCS_EXT_BGRX};
+  const auto start_of = [&](std::ptrdiff_t line) {
+    return reinterpret_cast<const std::uint8_t*>(raw.bytes.data()) + line * row;
   };
-  const std::uint8_t* colours = in + std::ptrdiff_t{row} * raw.height;
+  const std::uint8_t* in = start_of(top);
+  const auto through = [&](auto convert, auto... second_plane) {
+    std::uint8_t* out = room_for(raw.width, rows, memory);
+    convert(in, row, second_plane..., out, 4 * raw.width, raw.width, rows);
+    return Bitmap{out, raw.width, rows, JCS_EXT_BGRX};
+  };
   switch (raw.format) {
     case PixelFormat::kRgb8:
       return through(libyuv::RAWToARGB);
@@ -76,15 +78,38 @@ Bitmap widen(const Raw& raw, std::vector<std::uint8_t>& memory) {
     case PixelFormat::kUyvy:
       return through(libyuv::UYVYToARGB);
     case PixelFormat::kNv12:
-      return through(libyuv::NV12ToARGB, colours, row);
+      return through(libyuv::NV12ToARGB, start_of(raw.height + top / 2), row);
     case PixelFormat::kNv21:
-      return through(libyuv::NV21ToARGB, colours, row);
+      return through(libyuv::NV21ToARGB, start_of(raw.height + top / 2), row);
     case PixelFormat::kRgba8:
-      return {in, raw.width, raw.height, JCS_EXT_RGBX};
+      return {in, raw.width, rows, JCS_EXT_RGBX};
     case PixelFormat::kBgra8:
       break;
   }
-  return {in, raw.width, raw.height, JCS_EXT_BGRX};
+  return {in, raw.width, rows, JCS_EXT_BGRX};
+}
+
+Bitmap scale(Bitmap from, int width, int height, std::uint8_t* out) {
+  libyuv::ARGBScale(from.bytes, 4 * from.width, from.width, from.height, out, 4 * width, width,
+                    height, libyuv::kFilterBox);
+  return {out, width, height, from.order};
+}
+
+// A strip at a time, so that the wide pixels never leave the cache.
+Bitmap widen_and_halve(const Raw& raw, std::vector<std::uint8_t>& strip,
+                       std::vector<std::uint8_t>& memory) {
+  constexpr int kStripRows = 8;
+  const int width = raw.width / 2;
+  const int height = raw.height / 2;
+  std::uint8_t* out = room_for(width, height, memory);
+  J_COLOR_SPACE order{};
+  for (int top = 0; top < height; top += kStripRows) {
+    const int rows = std::min(kStripRows, height - top);
+    order =
+        scale(widen(raw, 2 * top, 2 * rows, strip), width, rows, out + std::size_t{4} * width * top)
+            .order;
+  }
+  return {out, width, height, order};
 }
 
 std::pair<int, int> shrunk(const Raw& raw, Encoding box) {
@@ -105,16 +130,16 @@ std::string encode_rgb(std::string_view rgb, int width, int height, int quality)
 
 std::string Encoder::encode(const Raw& raw, Encoding encoding) {
   const auto [width, height] = shrunk(raw, encoding);
-  Bitmap bitmap = widen(raw, whole_);
+  Bitmap bitmap = width <= raw.width / 2 && height <= raw.height / 2
+                      ? widen_and_halve(raw, whole_, smaller_)
+                      : widen(raw, 0, raw.height, whole_);
   // A step of more than a half would skip pixels, and could lose a thin post.
   while (bitmap.width != width || bitmap.height != height) {
     const int next_width = std::max(width, bitmap.width / 2);
     const int next_height = std::max(height, bitmap.height / 2);
     std::uint8_t* out =
         room_for(next_width, next_height, bitmap.bytes == smaller_.data() ? whole_ : smaller_);
-    libyuv::ARGBScale(bitmap.bytes, 4 * bitmap.width, bitmap.width, bitmap.height, out,
-                      4 * next_width, next_width, next_height, libyuv::kFilterBox);
-    bitmap = {out, next_width, next_height, bitmap.order};
+    bitmap = scale(bitmap, next_width, next_height, out);
   }
   return compress(bitmap, encoding.quality);
 }

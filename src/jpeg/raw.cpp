@@ -27,7 +27,7 @@ bool has_two_planes(PixelFormat format) {
   return format == PixelFormat::kNv12 || format == PixelFormat::kNv21;
 }
 
-Result<SharedRaw> copy_pixels(const Pixels& pixels) {
+Result<SharedRaw> take_pixels(const Pixels& pixels, std::shared_ptr<const void> owner) {
   const auto [data, size, width, height, format, given_stride] = pixels;
   if (static_cast<std::size_t>(format) >= kFormatNames.size()) return fail("no such PixelFormat");
   if (std::min(width, height) < 1 || std::max(width, height) > kMaxRawSide) {
@@ -40,7 +40,7 @@ Result<SharedRaw> copy_pixels(const Pixels& pixels) {
     return fail("the picture is {}x{}, and {} needs an even width{}", width, height, name,
                 planes ? " and height" : "");
   }
-  Raw raw{width, height, format, {}};
+  Raw raw{width, height, format, {}, std::move(owner)};
   const auto row = static_cast<std::size_t>(raw.row_bytes());
   const auto rows = static_cast<std::size_t>(planes ? height / 2 * 3 : height);
   const std::size_t stride = given_stride == 0 ? row : given_stride;
@@ -51,9 +51,14 @@ Result<SharedRaw> copy_pixels(const Pixels& pixels) {
     return fail("{} bytes are too few for {}x{} pixels of {}, in rows {} bytes apart",
                 data == nullptr ? 0 : size, width, height, name, stride);
   }
-  raw.bytes.reserve(rows * row);
-  for (std::size_t i = 0; i < rows; ++i) {
-    raw.bytes.append(static_cast<const char*>(data) + i * stride, row);
+  raw.bytes = {static_cast<const char*>(data), rows * row};
+  if (!raw.owner || stride != row) {
+    const auto copy = std::make_shared<std::string>();
+    copy->reserve(rows * row);
+    for (std::size_t i = 0; i < rows; ++i)
+      copy->append(static_cast<const char*>(data) + i * stride, row);
+    raw.bytes = *copy;
+    raw.owner = copy;
   }
   return std::make_shared<const Raw>(std::move(raw));
 }

@@ -23,13 +23,15 @@ struct Raw {
   int width = 0;
   int height = 0;
   PixelFormat format{};
-  std::string bytes;  // With no padding.
+  std::string_view bytes;  // With no padding.
+  std::shared_ptr<const void> owner;
 
   [[nodiscard]] int row_bytes() const { return width * pixel_bytes(format); }
 };
 using SharedRaw = std::shared_ptr<const Raw>;
 
-// Fails, saying what to mend, if the sizes do not fit together.
-Result<SharedRaw> copy_pixels(const Pixels& pixels);
+// Fails, saying what to mend, if the sizes do not fit together. Given their `owner`, it copies the
+// pixels only if rows are padded.
+Result<SharedRaw> take_pixels(const Pixels& pixels, std::shared_ptr<const void> owner = {});
 
 }  // namespace leash::jpeg

@@ -43,7 +43,7 @@ host::Task inner(Task task) {
 }
 
 host::Picture copy_of(const Pixels& pixels) {
-  Result<jpeg::SharedRaw> raw = jpeg::copy_pixels(pixels);
+  Result<jpeg::SharedRaw> raw = jpeg::take_pixels(pixels);
   if (!raw) throw std::invalid_argument(raw.error().message);
   return {{}, *std::move(raw)};
 }

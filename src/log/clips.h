@@ -24,6 +24,11 @@ struct ClipFile {
   std::uint64_t bytes = 0;
   std::uint64_t number = 0;  // Rises in a robot's folder.
   WallTime made;             // To the second.
+
+  // By its name alone, with room for a slow disk.
+  [[nodiscard]] bool may_overlap(WallTime from, WallTime to) const {
+    return made + 10 * kLongestClipFile >= from && made - 10 * kLongestClipFile <= to;
+  }
 };
 
 // Only for a name such as a robot gives: 0000000003-3f9a0c51d2e8b674-1893456000.leashclip.

@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "log/block.h"
+#include "log/clips.h"
 
 namespace leash::log {
 namespace {
@@ -31,8 +32,10 @@ std::string name_after(const std::vector<io::FileInfo>& files) {
 }
 
 bool parse(const std::optional<Block>& block, Image& image) {
+  constexpr std::int64_t kFurthestUs = std::int64_t{1} << 52;  // So that no sum overflows.
   return block && block->payload &&
-         image.ParseFromArray(block->payload->data(), static_cast<int>(block->payload->size()));
+         image.ParseFromArray(block->payload->data(), static_cast<int>(block->payload->size())) &&
+         image.unix_us() >= -kFurthestUs && image.unix_us() <= kFurthestUs;
 }
 
 }  // namespace
@@ -110,19 +113,59 @@ Result<> ImageRing::open_file() {
   return {};
 }
 
-Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
-  ImageIndex index(disk);
+Result<> scan_images(io::Disk& disk, const std::string& file,
+                     const std::function<void(const Image&, std::uint64_t)>& take) {
+  BlockScanner scanner(disk, file, 0);
   Image image;
-  for (const io::FileInfo& file : TRY(list_ring(disk))) {
-    BlockScanner scanner(disk, file.name, 0);
-    while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
-      if (!parse(block, image)) continue;
-      const Place place{file.name, block->offset};
+  Result<> intact;
+  std::uint64_t end = 0;  // Of the last intact block. Two zeros lie between blocks.
+  while (const std::optional<Block> block = TRY(scanner.next())) {
+    if (!parse(block, image)) continue;
+    if (block->offset > end + 2 && intact) {
+      intact = fail("damage in {}: bytes {} to {} are damaged", file, end, block->offset - 1);
+    }
+    end = block->offset + block->bytes;
+    take(image, block->offset);
+  }
+  return intact;
+}
+
+Result<ImageIndex> ImageIndex::make(io::Disk& disk, WallTime from, WallTime to) {
+  ImageIndex index(disk);
+  const auto add = [&](const std::string& file) {
+    return scan_images(disk, file, [&](const Image& image, std::uint64_t offset) {
+      if (image.ends_file() || !image.incident().empty()) return;
+      Place place{file, offset};
+      if (image.has_unix_us()) place.captured = WallTime(Duration(image.unix_us()));
       if (!image.goal().empty()) index.goals_[image.goal_digest()] = place;
       index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = place;
-    }
+    });
+  };
+  for (const io::FileInfo& file : TRY(list_ring(disk))) std::ignore = add(file.name);
+  for (const ClipFile& clip : TRY(list_clips(disk))) {
+    if (!clip.may_overlap(from, to)) continue;
+    if (const Result<> intact = add(clip.name); !intact)
+      index.damage_.push_back(intact.error().message);
   }
   return index;
+}
+
+bool ImageIndex::date(Key key, WallTime captured) {
+  const auto place = places_.find(key);
+  if (place == places_.end()) return false;
+  if (!place->second.captured) place->second.captured = captured;
+  return true;
+}
+
+std::vector<std::pair<WallTime, ImageIndex::Key>> ImageIndex::between(WallTime from,
+                                                                      WallTime to) const {
+  std::vector<std::pair<WallTime, Key>> found;
+  for (const auto& [key, place] : places_) {
+    if (place.captured && place.captured >= from && place.captured <= to)
+      found.emplace_back(*place.captured, key);
+  }
+  std::ranges::sort(found);
+  return found;
 }
 
 std::optional<Image> ImageIndex::find(BootId boot, FrameNumber frame) const {

@@ -2,13 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
-#include "guard/units.h"
+#include "base/time.h"
 #include "io/disk/disk.h"
 #include "log/record.pb.h"
 
@@ -47,26 +49,43 @@ class ImageRing {
   bool unsynced_ = false;
 };
 
-// Finds the images that were in the ring when it was made.
+// Gives each intact block of a ring's or a clip's file, with its offset. It then fails if some
+// bytes could not be read, other than a torn tail.
+Result<> scan_images(io::Disk& disk, const std::string& file,
+                     const std::function<void(const Image&, std::uint64_t)>& take);
+
+// Finds the images that were in the ring or in a clip when it was made.
 class ImageIndex {
  public:
-  static Result<ImageIndex> make(io::Disk& disk);
+  using Key = std::pair<BootId, FrameNumber>;
+
+  // It leaves out clips that are far from those times.
+  static Result<ImageIndex> make(io::Disk& disk, WallTime from = WallTime::min(),
+                                 WallTime to = WallTime::max());
 
   // With the other cameras' views, and the goal image if the ring still has that. Nothing if the
   // ring has dropped the image, or never had it.
   [[nodiscard]] std::optional<Image> find(BootId boot, FrameNumber frame) const;
+  // Gives a time to an image that was kept with none, as up to 0.4.0. False if it is not here.
+  bool date(Key key, WallTime captured);
+  // In order of time.
+  [[nodiscard]] std::vector<std::pair<WallTime, Key>> between(WallTime from, WallTime to) const;
+  // Of clips, a sentence each.
+  [[nodiscard]] const std::vector<std::string>& damage() const { return damage_; }
 
  private:
   struct Place {
     std::string file;
     std::uint64_t offset = 0;
+    std::optional<WallTime> captured;
   };
 
   explicit ImageIndex(io::Disk& disk) : disk_(&disk) {}
   [[nodiscard]] std::optional<Image> read(const Place& place) const;
 
   io::Disk* disk_;
-  std::map<std::pair<BootId, FrameNumber>, Place> places_;
+  std::vector<std::string> damage_;
+  std::map<Key, Place> places_;
   std::map<std::uint64_t, Place> goals_;  // By digest.
 };
 

@@ -32,7 +32,13 @@ Result<host::Picture> picture_of(const RawImage& image) {
   const Pixels pixels(image.data._buffer, image.data._length, static_cast<int>(image.width),
                       static_cast<int>(image.height), TRY(find_pixel_format(image.encoding)),
                       image.step);
-  return jpeg::copy_pixels(pixels).map([](const auto& raw) { return host::Picture{{}, raw}; });
+  // DDS is about to free these bytes. Taking them out of its sample saves a copy of megabytes.
+  std::shared_ptr<void> owner;
+  if (image.data._release)
+    owner.reset(std::exchange(const_cast<RawImage&>(image).data, {})._buffer, dds_free);
+  return jpeg::take_pixels(pixels, owner).map([](const auto& raw) {
+    return host::Picture{{}, raw};
+  });
 }
 
 BaseState state_of(const Odometry& odometry) {

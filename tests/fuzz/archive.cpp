@@ -23,8 +23,11 @@ Inputs one_upload() {
   offer.mutable_offer()->set_sha256(retention::sha256_of(disk, name).value());
   retention::Request piece;
   piece.set_piece(segment);
+  retention::Request clip = offer;
+  clip.mutable_offer()->set_name("0000000001-0000000000000001-0000000001.leashclip");
+  clip.mutable_offer()->mutable_part()->set_bytes(segment);
   std::string input;
-  for (const retention::Request& request : {offer, piece, offer}) {
+  for (const retention::Request& request : {offer, piece, offer, clip}) {
     input += static_cast<char>(request.ByteSizeLong()) + request.SerializeAsString();
   }
   return {input};

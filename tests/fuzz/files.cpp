@@ -9,6 +9,7 @@
 #include "lab/records/codec.h"
 #include "lab/scenario/scenario.h"
 #include "log/block.h"
+#include "log/images.h"
 #include "log/replay.h"
 #include "log/rig/drive.h"
 #include "orders/set.h"
@@ -54,6 +55,16 @@ const Target kLogBytes(
     replay);
 
 // The blocks get right checksums, so that what is in them is read.
+std::string with_checksums(std::string_view input) {
+  std::string file;
+  while (!input.empty()) {
+    const std::string_view payload = input.substr(0, input.find(kBetweenBlocks));
+    file += log::encode_block(payload);
+    input.remove_prefix(std::min(input.size(), payload.size() + kBetweenBlocks.size()));
+  }
+  return file;
+}
+
 const Target kLogRecords(
     "log-records", 20'000,
     [] {
@@ -66,14 +77,26 @@ const Target kLogRecords(
       }
       return Inputs{payloads};
     },
+    [](std::string_view input) { replay(with_checksums(input)); });
+
+const Target kClips(
+    "clips", 10'000,
+    [] {
+      log::Image image;
+      image.set_frame(1);
+      image.set_unix_us(1);
+      image.set_goal("a goal");
+      return Inputs{image.SerializeAsString().append(kBetweenBlocks) + image.SerializeAsString()};
+    },
     [](std::string_view input) {
-      std::string file;
-      while (!input.empty()) {
-        const std::string_view payload = input.substr(0, input.find(kBetweenBlocks));
-        file += log::encode_block(payload);
-        input.remove_prefix(std::min(input.size(), payload.size() + kBetweenBlocks.size()));
+      io::MemoryDisk disk;
+      disk.create("0000000001-000000000000b001-0000000001.leashclip")
+          .value()
+          ->append(with_checksums(input));
+      const log::ImageIndex index = log::ImageIndex::make(disk).value();
+      for (const auto& [time, key] : index.between(WallTime::min(), WallTime::max())) {
+        assert(index.find(key.first, key.second));
       }
-      replay(file);
     });
 
 const Target kRecords("records", 30'000, no_seeds, [](std::string_view input) {

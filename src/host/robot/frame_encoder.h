@@ -11,7 +11,7 @@ namespace leash::host {
 
 struct PixelOptions {
   jpeg::Encoding best;
-  // While the radio is short, quality falls as far as this. At 40, frames are under half the size
+  // While the radio is short, quality falls as far as this. At 40, frames are about half the size
   // that they are at 80. By default it does not fall, since only the operator knows what the model
   // can still steer by. Set it once a replay has shown that (journal/raw-cameras.md).
   int least_quality = best.quality;

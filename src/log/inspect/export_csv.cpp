@@ -9,9 +9,7 @@ namespace {
 
 class CsvExport final : public DatedVisitor {
  public:
-  CsvExport(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {
-    out_ << "time,robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n";
-  }
+  CsvExport(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {}
 
  private:
   using Credit = std::pair<std::uint64_t, std::optional<std::uint64_t>>;  // Boot and schedule.
@@ -56,7 +54,9 @@ class CsvExport final : public DatedVisitor {
 
 }  // namespace
 
-Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out) {
+Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out, bool header) {
+  if (header)
+    out << "time,robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n";
   return CsvExport(disk, out).replay_window(window);
 }
 

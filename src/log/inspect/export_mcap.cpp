@@ -3,14 +3,13 @@
 #include <openssl/evp.h>
 
 #include <map>
-#include <nlohmann/json.hpp>
 
 #include "base/try.h"
 #include "log/images.h"
 #include "log/inspect/dated.h"
+#include "log/inspect/json.h"
 #include "log/inspect/mcap.h"
 #include "log/inspect/words.h"
-#include "log/velocities.h"
 
 namespace leash::log {
 namespace {
@@ -21,7 +20,8 @@ constexpr std::string_view kCommandSchema = R"({"type":"object","properties":{
 constexpr std::string_view kPlanSchema = R"({"type":"object","properties":{
   "boot":{"type":"string"},"frame":{"type":"integer"},"age_ms":{"type":"number"},
   "model_version":{"type":"string"},"server":{"type":"string"},"relay":{"type":"string"},
-  "epoch":{"type":"integer"},"step_ms":{"type":"number"},"values":{"type":"object"},
+  "epoch":{"type":"integer"},"slowed":{"type":"number"},
+  "step_ms":{"type":"number"},"values":{"type":"object"},
   "steps":{"type":"array","items":{"type":"object","properties":{
     "v":{"type":"number"},"w":{"type":"number"}}}}}})";
 constexpr std::string_view kEventSchema = R"({"type":"object","properties":{
@@ -43,11 +43,6 @@ Severity severity_of(const Record& record) {
   if (record.has_schedule() || record.has_started() || record.has_anchor()) return kDebug;
   return record.has_missed() || record.has_refusals() || record.stop().too_slow() ? kWarning
                                                                                   : kInfo;
-}
-
-// Messages are formatted directly, because building each as a tree took most of an export's time.
-std::string json_text(const std::string& text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 std::string timestamp(WallTime time) {
@@ -77,7 +72,7 @@ class McapExport final : public DatedVisitor {
   void on_dated_row(When time, const Row& row) override {
     now_ = time.value_or(now_);
     if (row.confirmed && row.source == Source::kPlan && row.tick == row.schedule->first_tick()) {
-      add_plan(*row.schedule);
+      mcap_.add_message(plans_, now_, json_of(*row.schedule, boot()));
     }
     if (row.schedule != nullptr) add_image(*row.schedule, row.tick);
     mcap_.add_message(
@@ -89,28 +84,6 @@ class McapExport final : public DatedVisitor {
 
   void tell(const std::string& finding) override {
     if (now_ != WallTime{}) add_event(kError, finding);
-  }
-
-  void add_plan(const Schedule& plan) {
-    std::string steps;
-    for (const Velocity step : unpack(plan.steps())) {
-      if (!steps.empty()) steps += ',';
-      steps += fmt::format(FMT_COMPILE(R"({{"v":{},"w":{}}})"), step.linear_um_s / 1e6,
-                           step.angular_urad_s / 1e6);
-    }
-    std::string values;
-    for (const NamedValue& named : plan.named()) {
-      if (!values.empty()) values += ',';
-      values += json_text(named.name()) + ':' + nlohmann::json(named.value()).dump();
-    }
-    mcap_.add_message(
-        plans_, now_,
-        fmt::format(R"({{"boot":"{:016x}","frame":{},"age_ms":{},"model_version":{},"server":{},)"
-                    R"("relay":{},"epoch":{},"step_ms":{},"steps":[{}],"values":{{{}}}}})",
-                    boot().id(), plan.frame(),
-                    1e3 * to_seconds(frame_age(plan, plan.first_tick(), boot())),
-                    json_text(plan.model_version()), json_text(plan.server()),
-                    json_text(plan.relay()), plan.epoch(), plan.step_us() / 1e3, steps, values));
   }
 
   void add_image(const Schedule& plan, Tick tick) {
@@ -170,7 +143,7 @@ class McapExport final : public DatedVisitor {
 }  // namespace
 
 Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out) {
-  const ImageIndex ring = TRY(ImageIndex::make(disk));
+  const ImageIndex ring = TRY(ImageIndex::make(disk, window.from, window.to));
   McapWriter mcap(out);
   Findings findings = TRY(McapExport(disk, ring, mcap).replay_window(window));
   mcap.finish();

@@ -9,9 +9,7 @@ namespace {
 
 class StopsExport final : public DatedVisitor {
  public:
-  StopsExport(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {
-    out_ << "time,robot,boot,tick,from_v,from_w,took_ms,braking_ms,too_slow\n";
-  }
+  StopsExport(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {}
 
  private:
   void on_dated_record(When /*time*/, const Record& record) override {
@@ -31,7 +29,8 @@ class StopsExport final : public DatedVisitor {
 
 }  // namespace
 
-Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out) {
+Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out, bool header) {
+  if (header) out << "time,robot,boot,tick,from_v,from_w,took_ms,braking_ms,too_slow\n";
   return StopsExport(disk, out).replay_window(window);
 }
 

@@ -15,13 +15,20 @@ namespace leash::log {
 Result<Findings> show(io::Disk& disk, Window window, std::ostream& out);
 // Shows the last few seconds. Then shows what is new each time that `wait` returns true.
 Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out);
+// A few lines for each file of a clip. Its findings are those files' damage alone.
+Result<Findings> show_clips(io::Disk& disk, Window window, std::ostream& out);
 // Checks every checksum and that no record or segment is missing, and sums up each boot.
 Result<Findings> verify(io::Disk& disk, std::ostream& out);
 
 // A row for each tick, or for each candidate of an unconfirmed one.
-Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out);
+Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out, bool header = true);
 // A row for each stop that odometry timed.
-Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out);
+Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out, bool header = true);
+// A row for each pose, and for each reading of odometry.
+Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, bool header = true);
+// A line of JSON for each kept frame. It names the JPEGs, which go to `save`.
+using Save = std::function<Result<>(const std::string& name, const std::string& bytes)>;
+Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save);
 // Commands, plans, events, and the images that the ring still has.
 Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out);
 

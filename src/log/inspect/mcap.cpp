@@ -70,31 +70,34 @@ std::string compress(const std::string& bytes) {
 
 }  // namespace
 
-McapWriter::McapWriter(std::ostream& out) : out_(out) {
-  write(join(Raw{kMagic}) + record(Op::kHeader, "", "leash"));
+McapWriter::McapWriter(std::ostream& out, Profile profile)
+    : out_(out), is_ros_(profile == Profile::kRos2) {
+  write(join(Raw{kMagic}) + record(Op::kHeader, is_ros_ ? "ros2" : "", "leash"));
 }
 
 McapWriter::Channel McapWriter::add_channel(std::string_view topic, std::string_view schema_name,
                                             std::string_view schema) {
   const auto id = static_cast<Channel>(counts_.size() + 1);  // Its schema's too.
   counts_[id] = 0;
-  const std::string schema_record = record(Op::kSchema, id, schema_name, "jsonschema", schema);
-  const std::string channel_record = record(Op::kChannel, id, id, topic, "json", "");
+  const std::string schema_record =
+      record(Op::kSchema, id, schema_name, is_ros_ ? "ros2msg" : "jsonschema", schema);
+  const std::string channel_record = record(Op::kChannel, id, id, topic, is_ros_ ? "cdr" : "json",
+                                            is_ros_ ? join("offered_qos_profiles", "") : "");
   schemas_ += schema_record;
   channels_ += channel_record;
   write(schema_record + channel_record);
   return id;
 }
 
-void McapWriter::add_message(Channel channel, WallTime time, std::string_view json) {
+void McapWriter::add_message(Channel channel, WallTime time, std::string_view data) {
   const std::uint64_t ns = std::max(time, WallTime{}).time_since_epoch() / 1ns;
   for (Span* span : {&whole_, &chunk_span_}) {
     *span = {std::min(span->first_ns, ns), std::max(span->last_ns, ns)};
   }
   put_all(message_indexes_[channel], ns, std::uint64_t{chunk_.size()});
   const auto sequence = static_cast<std::uint32_t>(++counts_[channel]);
-  const std::uint64_t bytes = sizeof channel + sizeof sequence + 2 * sizeof ns + json.size();
-  put_all(chunk_, Op::kMessage, bytes, channel, sequence, ns, ns, Raw{json});
+  const std::uint64_t bytes = sizeof channel + sizeof sequence + 2 * sizeof ns + data.size();
+  put_all(chunk_, Op::kMessage, bytes, channel, sequence, ns, ns, Raw{data});
   if (chunk_.size() >= kChunkBytes) write_chunk();
 }
 

@@ -1,4 +1,4 @@
-// Writes an MCAP file (mcap.dev/spec) of JSON messages, in indexed zstd chunks.
+// Writes an MCAP file (mcap.dev/spec) in indexed zstd chunks.
 #pragma once
 
 #include <cstdint>
@@ -16,13 +16,15 @@ class McapWriter {
  public:
   enum class Channel : std::uint16_t {};
 
-  explicit McapWriter(std::ostream& out);
+  enum class Profile : std::uint8_t { kJson, kRos2 };
 
-  // `schema` is a JSON Schema.
+  explicit McapWriter(std::ostream& out, Profile profile = Profile::kJson);
+
+  // `schema` is a JSON Schema, or a ROS 2 definition.
   Channel add_channel(std::string_view topic, std::string_view schema_name,
                       std::string_view schema);
   // In any order of time.
-  void add_message(Channel channel, WallTime time, std::string_view json);
+  void add_message(Channel channel, WallTime time, std::string_view data);
   void finish();
 
  private:
@@ -35,6 +37,7 @@ class McapWriter {
   void write_chunk();
 
   std::ostream& out_;
+  bool is_ros_;
   std::uint64_t offset_ = 0;
   std::string schemas_;  // Like the next two: records that the summary holds.
   std::string channels_;

@@ -100,6 +100,19 @@ std::string printable(std::string_view text) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
+std::string plain_name(std::string_view name) {
+  std::string plain;
+  for (const unsigned char letter : name.substr(0, 80)) {
+    if (letter < 0x80 && std::isalnum(letter) != 0) {
+      plain += static_cast<char>(letter);
+    } else if (!plain.empty() && !plain.ends_with('_')) {
+      plain += '_';
+    }
+  }
+  if (plain.ends_with('_')) plain.pop_back();
+  return std::isalpha(plain[0]) != 0 ? plain : 'n' + plain;
+}
+
 std::string describe(const Record& record, const Boot& boot) {
   switch (record.body_case()) {
     case Record::kBoot:

@@ -15,6 +15,9 @@ inline constexpr std::string_view kUnnotedEnd =
 // Text from a log, with escapes for whatever a terminal would obey or could not show.
 std::string printable(std::string_view text);
 
+// Only letters, digits and single _, with a letter first: fit for a file or a ROS topic.
+std::string plain_name(std::string_view name);
+
 // One line, with no time.
 std::string describe(const Record& record, const Boot& boot);
 // Each after a comma.

@@ -32,7 +32,7 @@ CASES = [
     # Strides: reversed channels, a dropped one, padded rows, OpenGL's upside down, and PyTorch's.
     'rgb[..., ::-1], "bgr8"', 'rgba[..., :3], "rgb8"', 'rgb[101:-100, 203:-200], "rgb8"',
     'rgb[::-1].copy()[::-1], "rgb8"', 'rgb.transpose(2, 0, 1).copy().transpose(1, 2, 0), "rgb8"',
-    'memoryview(rgb.tobytes()).cast("B", rgb.shape), "rgb8"',
+    'memoryview(rgb.tobytes()).cast("B", rgb.shape), "rgb8"', 'rgba[::3, ::3], "rgba8"',
 ]
 SENSOR = """
 import numpy as np

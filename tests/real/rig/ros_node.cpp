@@ -2,7 +2,7 @@
 // standard input.
 //   pub TOPIC bool|string|limit|battery RELIABLE LATCHED DEPTH LEASE_MS    say TOPIC VALUE repeat
 //   TOPIC HZ VALUE quiet TOPIC    match TOPIC    listen TOPIC LATCHED DEPTH    base STAMPED camera
-//   FILE    set NAME VALUE
+//   FILE    raw FILE (rows of 1280 RGB pixels, of which each image has 720)    set NAME VALUE
 // A string's VALUE is in hex. It prints "TIME KIND ...", on CLOCK_BOOTTIME, and exits cleanly at
 // the input's end.
 #include <time.h>
@@ -125,6 +125,7 @@ fast::Topic* topic(const string& name, const string& kind) {
       {"battery", "sensor_msgs::msg::dds_::BatteryState_"},
       {"limit", "nav2_msgs::msg::dds_::SpeedLimit_"},
       {"image", "sensor_msgs::msg::dds_::CompressedImage_"},
+      {"raw", "sensor_msgs::msg::dds_::Image_"},
       {"odom", "nav_msgs::msg::dds_::Odometry_"},
       {"twist", "geometry_msgs::msg::dds_::Twist_"},
       {"stamped", "geometry_msgs::msg::dds_::TwistStamped_"}};
@@ -196,6 +197,13 @@ void put_image(Writer w, double t, const string& format, const string& jpeg) {
     c << format << std::vector<uint8_t>(jpeg.begin(), jpeg.end());
   });
 }
+void put_raw(Writer w, double t, const string& encoding, const char* rows, uint32_t height) {
+  send(w, [&](Cdr& c) {
+    header(c, t);
+    c << height << 1280u << encoding << uint8_t(0) << 3840u << height * 3840;
+    c.serializeArray(rows, height * 3840);
+  });
+}
 void put_odom(Writer w, double t, double x, double v, double turn) {
   send(w, [&](Cdr& c) {
     std::array<double, 36> z{};
@@ -252,6 +260,7 @@ dds_entity_t topic(const string& name, const string& kind) {
       {"battery", &sensor_msgs_msg_dds__BatteryState__desc},
       {"limit", &nav2_msgs_msg_dds__SpeedLimit__desc},
       {"image", &sensor_msgs_msg_dds__CompressedImage__desc},
+      {"raw", &sensor_msgs_msg_dds__Image__desc},
       {"odom", &nav_msgs_msg_dds__Odometry__desc},
       {"twist", &geometry_msgs_msg_dds__Twist__desc},
       {"stamped", &geometry_msgs_msg_dds__TwistStamped__desc}};
@@ -305,6 +314,16 @@ void put_image(Writer w, double t, const string& format, const string& jpeg) {
       header(t),
       (char*)format.c_str(),
       {(uint32_t)jpeg.size(), (uint32_t)jpeg.size(), (uint8_t*)jpeg.data(), false}};
+  dds_write(w, &m);
+}
+void put_raw(Writer w, double t, const string& encoding, const char* rows, uint32_t height) {
+  sensor_msgs_msg_dds__Image_ m{header(t),
+                                height,
+                                1280,
+                                (char*)encoding.c_str(),
+                                0,
+                                3840,
+                                {height * 3840, height * 3840, (uint8_t*)rows, false}};
   dds_write(w, &m);
 }
 void put_odom(Writer w, double t, double x, double v, double turn) {
@@ -372,6 +391,7 @@ int main() {
   for (auto name : {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off",
                     "backdate", "travels"})
     knobs[name] = 0;
+  knobs["raw_rows"] = 720;
   start();
   std::vector<std::thread> threads;
   threads.emplace_back([] {
@@ -444,6 +464,20 @@ int main() {
           if (!knobs.at("odom_off"))
             put_odom(w, wall() + knobs.at("odom_lead"), knobs.at("travels") ? x : fmod(now(), 1000),
                      told * told_v + knobs.at("rolling"), told * told_w);
+        }
+      });
+    }
+    if (verb == "raw") {
+      std::ostringstream file;
+      file << std::ifstream(name).rdbuf();
+      format = "rgb8";
+      threads.emplace_back([rows = file.str(), w = writer("/image_raw", "raw", {0, 0, 5})] {
+        size_t top = 0;
+        for (double next = now(); !ending;
+             next = std::max(next + 1 / 15.0, now()), nap(next - now())) {
+          std::lock_guard l(mutex);
+          put_raw(w, wall(), format, &rows[top++ % (rows.size() / 3840 - 719) * 3840],
+                  knobs.at("raw_rows"));
         }
       });
     }

@@ -1,0 +1,48 @@
+# Raw cameras
+
+Area: robots. Status: current.
+
+## The problem
+
+Leash took only JPEGs. A simulator or a V4L2 camera gives pixels, so each user encoded every frame, though a robot that takes turns sends about one in
+fifteen. On ROS that needed a further node. And only the robot knows when its radio is short.
+
+## Where to encode
+
+| option | verdict |
+| --- | --- |
+| in `add_frame`, on the caller's thread | The caller cannot know whether the frame is asked for: the grant lives on the control thread, and a frame of several cameras is complete only later. |
+| on a thread of its own | It adds two hand-overs to each frame's age, and the grant may have changed meanwhile. |
+| **on the control thread, once the frame is known to be asked for** | Chosen. A plan that arrives meanwhile waits 1.4 ms at most here. That wait was not measured on a small ARM board. |
+
+`add_frame` only copies. The relay books air by the size of frames, so the first frame at each quality is encoded even if nobody asked for it.
+
+Clips pull the other way: 20 s of raw 720p is 830 MB. So the clips' thread encodes the frames that were not sent, and a robot with clips pays for every frame.
+
+## Steps, for 720p RGB to 640 by 360
+
+Each is processor time with cold caches, on a machine with a load of 60 on 32 cores.
+
+| step | ms |
+| --- | --- |
+| copy of 2.8 MB | 0.54 |
+| look for a frozen picture | 0.11 |
+| widen to four bytes a pixel, and then halve | 0.70 + 0.46 |
+| the same, in strips of 16 rows that stay in the cache | about 0.45 |
+| libjpeg-turbo, 59 kB | 1.0 to 1.3 |
+
+The floor is one copy, one read and the encoder: about 2 ms, and the whole robot measures 2.3. A scalar loop over numpy's strides added 1.3 ms. libyuv's
+shuffles for the three usual views add 0.5.
+
+ROS first measured 4.6 ms. The strips made that 3.8, and taking the buffer out of DDS's sample 3.6. We guessed that page faults were the rest, but raising glibc's trim threshold gained only 0.1 ms.
+Half of the time is the kernel's and Cyclone's own three copies. Reading the serialized sample would save one, and needs Cyclone's inner headers, which the bridge avoids.
+
+## Frozen pictures
+
+Running the JPEG filter on the encoded frames would have been no work. But it sees only frames that are asked for, and a frozen picture gives new bytes at each new
+quality, which would have driven a robot once for each step down. So raw pictures are compared by rows of pixels, before any encoding.
+
+## Quality
+
+It falls only if the operator sets `least_quality`, since Leash cannot know what a model tolerates. The relay says in each echo whether the robot's cell is rationed. A robot that is alone in its cell is never rationed, so the robot also
+judges by how long its own frames take.

@@ -1,0 +1,32 @@
+// What the commands that read robots' logs share.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/disk/disk.h"
+#include "log/inspect/boots.h"
+
+namespace leash::cli {
+
+Result<std::unique_ptr<io::Disk>> open_log(const std::filesystem::path& folder);
+// What else `ARCHIVE/*` names: the notes on its keyring, and the file system's own folder.
+// Robots' own logs may have their restraints beside them.
+bool is_beside_logs(const std::filesystem::path& path);
+bool awaits_first_segment(const std::filesystem::path& folder);
+// Without those two kinds, unless nothing else is named.
+std::vector<std::filesystem::path> logs_among(std::vector<std::filesystem::path> folders);
+
+// Either may be empty. A time with no date is on the last day of any of the logs.
+Result<log::Window> read_window(std::span<const std::filesystem::path> folders,
+                                const std::string& from, const std::string& to);
+
+// It refuses the name of a log's own file.
+Result<std::ofstream> create_output(const std::filesystem::path& path);
+Result<> flush(std::ostream& out, const std::filesystem::path& name);
+
+}  // namespace leash::cli

@@ -1,0 +1,65 @@
+#include <fmt/ostream.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/csv.h"
+#include "base/try.h"
+#include "log/inspect/dated.h"
+#include "log/inspect/json.h"
+#include "log/inspect/kept.h"
+#include "log/inspect/wall_time.h"
+#include "log/inspect/words.h"
+
+namespace leash::log {
+
+Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, bool header) {
+  if (header) out << "time,robot,boot,x,y,yaw,v,w\n";
+  const std::string robot = csv_text(TRY(name_of_robot(disk)));
+  TRY(for_each_point(disk, window, [&](const TrackPoint& point) {
+    fmt::print(out, "{},{},{:016x},{}\n", utc_text(point.measured), robot,
+               static_cast<std::uint64_t>(point.boot),
+               point.pose ? fmt::format("{},,", fmt::join(*point.pose, ","))
+                          : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")));
+  }));
+  return DatedVisitor(disk).replay_window(window);
+}
+
+Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save) {
+  const std::string robot = TRY(name_of_robot(disk));
+  std::uint64_t saved_goal = 0;
+  const auto write = [&](const KeptFrame& frame) -> Result<> {
+    const Image& image = frame.image;
+    const std::string stem =
+        fmt::format("{}-{:016x}-{:08}", plain_name(robot), image.boot(), image.frame());
+    TRY(save(stem + ".jpg", image.jpeg()));
+    std::vector<std::string> views;
+    for (const Image::View& view : image.views()) {
+      const std::string file =
+          fmt::format("{}-{}-{}.jpg", stem, views.size() + 1, plain_name(view.camera()));
+      TRY(save(file, view.jpeg()));
+      views.push_back(json_text(view.camera()) + ':' + json_text(file));
+    }
+    const std::string goal = fmt::format("goal-{:016x}.jpg", image.goal_digest());
+    if (!image.goal().empty() &&
+        std::exchange(saved_goal, image.goal_digest()) != image.goal_digest()) {
+      TRY(save(goal, image.goal()));
+    }
+    fmt::print(out,
+               R"({{"time":"{}","robot":{},"boot":"{:016x}","frame":{},"image":"{}.jpg",)"
+               R"("views":{{{}}},"goal":{},"state":{},"instruction_id":{},"instruction":{},)"
+               "\"plan\":{}}}\n",
+               utc_text(frame.captured), json_text(robot), image.boot(), image.frame(), stem,
+               fmt::join(views, ","), image.goal().empty() ? "null" : json_text(goal),
+               nlohmann::json(std::vector(image.state().begin(), image.state().end())).dump(),
+               frame.plan != nullptr ? frame.plan->instruction() : image.instruction_id(),
+               image.has_unix_us() ? json_text(image.instruction()) : "null",
+               frame.plan != nullptr ? '{' + json_fields_of(*frame.plan) + '}' : "null");
+    return {};
+  };
+  Findings findings = TRY(for_each_frame(disk, window, write));
+  findings.add(TRY(DatedVisitor(disk).replay_window(window)));
+  return findings;
+}
+
+}  // namespace leash::log

@@ -1,0 +1,61 @@
+#include <fmt/ostream.h>
+
+#include "base/try.h"
+#include "log/clips.h"
+#include "log/images.h"
+#include "log/inspect/inspect.h"
+#include "log/inspect/kept.h"
+#include "log/inspect/wall_time.h"
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+struct ClipSummary {
+  void add(const Image& image) {
+    is_whole |= image.ends_file();
+    if (!image.has_unix_us()) return;
+    const WallTime time{Duration(image.unix_us())};
+    all = {std::min(all.from, time), std::max(all.to, time)};
+    if (image.frame() == 0) {
+      incidents += fmt::format("  {}  {}\n", local_text(time), printable(image.incident()));
+      return;
+    }
+    if (frames++ == 0) first = last = time;
+    longest_gap = std::max<Duration>(longest_gap, time - std::exchange(last, time));
+  }
+
+  Window all{WallTime::max(), WallTime::min()};
+  WallTime first;
+  WallTime last;
+  Duration longest_gap{};
+  std::uint64_t frames = 0;
+  std::string incidents;
+  bool is_whole = false;
+};
+
+}  // namespace
+
+Result<Findings> show_clips(io::Disk& disk, Window window, std::ostream& out) {
+  Findings findings;
+  const std::string robot = printable(TRY(name_of_robot(disk)));
+  for (const ClipFile& file : TRY(list_clips(disk))) {
+    if (!file.may_overlap(window.from, window.to)) continue;
+    ClipSummary clip;
+    const Result<> intact =
+        scan_images(disk, file.name, [&](const Image& image, std::uint64_t) { clip.add(image); });
+    if (intact && !window.overlaps(clip.all)) continue;
+    fmt::print(out, "{}: {}\n{}", robot, file.name, clip.incidents);
+    if (clip.frames > 0) {
+      fmt::print(out, "  {} frames from {} to {}, at most {} ms apart\n", clip.frames,
+                 local_text(clip.first), local_text(clip.last), clip.longest_gap / 1ms);
+    } else {
+      out << "  no frames\n";
+    }
+    if (!clip.is_whole) out << "  it is still being written, or was cut short\n";
+    if (!intact) fmt::print(out, "  {}\n", findings.damage.emplace_back(intact.error().message));
+  }
+  return findings;
+}
+
+}  // namespace leash::log

@@ -1,0 +1,1 @@
+leash_library(replay leash_log_inspect leash_relay leash_remote_models)

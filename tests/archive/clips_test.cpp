@@ -1,0 +1,185 @@
+// Clips in virtual time: what they hold, what they cost, and their way to the archive.
+#include <gmock/gmock.h>
+
+#include "archive/intake.h"
+#include "log/images.h"
+#include "log/rig/files.h"
+#include "log/rig/flaky_disk.h"
+#include "retention/clip_sender.h"
+#include "retention/clipper.h"
+
+namespace leash::retention {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+using testing::SizeIs;
+
+class Clips : public testing::Test {
+ protected:
+  static constexpr Duration kFramePeriod = 50ms;
+
+  struct Card : log::rig::FlakyDisk {
+    Result<std::uint64_t> free_bytes() override { return free; }
+    std::uint64_t free = 1'000'000'000;
+  };
+
+  void boot() { clipper_.emplace(card_, BootId{7}, settings_, now_, wall()); }
+  [[nodiscard]] WallTime wall() const { return WallTime(now_.time_since_epoch() + 500'000h); }
+  Result<> halt() { return clipper_->begin({now_, wall(), "a halt"}); }
+  Result<> mark() { return clipper_->begin({now_, wall(), "a mark", true}); }
+
+  void film(Duration time, std::size_t bytes = 2000) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      now_ += kFramePeriod;
+      Shot shot{now_};
+      shot.image.set_boot(7);
+      shot.image.set_frame(now_.time_since_epoch() / kFramePeriod);
+      shot.image.set_unix_us(wall().time_since_epoch().count());
+      shot.image.set_jpeg(std::string(bytes, 'x'));
+      clipper_->add(std::move(shot));
+      std::ignore = clipper_->write_some(now_, wall());
+    }
+  }
+
+  // The numbers of the frames that are in clips.
+  std::vector<std::uint64_t> kept() {
+    std::vector<std::uint64_t> frames;
+    const log::ImageIndex index = log::ImageIndex::make(card_).value();
+    EXPECT_THAT(index.damage(), SizeIs(0));
+    for (const auto& [time, key] : index.between(WallTime::min(), WallTime::max())) {
+      frames.push_back(static_cast<std::uint64_t>(key.second));
+    }
+    return frames;
+  }
+
+  std::uint64_t bytes_on_card() {
+    std::uint64_t bytes = 0;
+    for (const auto& file : log::rig::files_of(card_)) bytes += file.second.size();
+    return bytes;
+  }
+
+  Card card_;
+  ClipSettings settings_{.disk_bytes = 256'000'000};
+  Instant now_;
+  std::optional<Clipper> clipper_;
+};
+
+TEST_F(Clips, HoldEveryFrameAroundAnIncidentAndNothingElseIsWritten) {
+  boot();
+  film(60s);
+  EXPECT_EQ(bytes_on_card(), 0);
+  ASSERT_TRUE(halt());
+  film(5s);
+  ASSERT_TRUE(mark());
+  film(60s);
+  const std::vector<std::uint64_t> frames = kept();
+  ASSERT_THAT(frames, SizeIs(35s / kFramePeriod + 1));
+  EXPECT_EQ(frames.front(), 40s / kFramePeriod);
+  EXPECT_EQ(frames.back(), 75s / kFramePeriod);
+  EXPECT_THAT(log::list_clips(card_).value(), SizeIs(1));
+}
+
+TEST_F(Clips, StartLaterIfMemoryIsShort) {
+  settings_.memory_bytes = 2'000'000;
+  boot();
+  film(30s, 20'000);
+  ASSERT_TRUE(halt());
+  film(20s, 20'000);
+  EXPECT_THAT(kept().front(), AllOf(Ge(25s / kFramePeriod), Le(26s / kFramePeriod)));
+  EXPECT_THAT(kept(), SizeIs(40s / kFramePeriod - kept().front() + 1));
+}
+
+TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
+  settings_.bytes_a_day = 50e6;
+  for (int restart = 0; restart < 10; ++restart) {
+    boot();
+    for (int stop = 0; stop < 20; ++stop) {
+      film(5s);
+      std::ignore = halt();
+    }
+  }
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(2'500'000), Le(8'500'000)));
+  EXPECT_THAT(halt().error().message, HasSubstr("clips_gb_a_day"));
+  EXPECT_TRUE(mark());
+  now_ += 6h;
+  EXPECT_TRUE(halt());
+}
+
+TEST_F(Clips, GiveWayToNewerOnesAndToTheLog) {
+  settings_.disk_bytes = log::kMinClipsBytes;
+  boot();
+  for (int i = 0; i < 12; ++i) {
+    ASSERT_TRUE(mark());
+    film(5s, 20'000);
+    EXPECT_LE(bytes_on_card(), log::kMinClipsBytes);
+  }
+  film(20s, 20'000);
+  EXPECT_EQ(kept().back(), 65s / kFramePeriod);
+  EXPECT_THAT(kept(), SizeIs(AllOf(Ge(200), kept().back() - kept().front() + 1)));
+  card_.free = 1'000'000;
+  ASSERT_TRUE(mark());
+  film(20s);
+  EXPECT_EQ(bytes_on_card(), 0);
+}
+
+TEST_F(Clips, AFailedWriteLosesOnlyItsOwnFrames) {
+  boot();
+  film(30s);
+  card_.fail(5, 1);
+  ASSERT_TRUE(halt());
+  film(20s);
+  EXPECT_THAT(kept(), SizeIs(AllOf(Ge(601 - Clipper::kSyncBytes / 2000), Le(600))));
+}
+
+class ClipLink final : public ArchiveLink {
+ public:
+  ClipLink(io::Disk& disk, Random& random) : intake_(disk, {}), random_(random) {}
+
+  Result<Reply::Kind> ask(const Request& request) override {
+    ++asked;
+    const Result<Reply::Kind> reply = intake_.take(request);
+    return random_.uniform(0, 1) < 0.05 ? fail("the reply was lost") : reply;
+  }
+
+  int asked = 0;
+
+ private:
+  archive::Intake intake_;
+  Random& random_;
+};
+
+TEST_F(Clips, ReachTheArchiveWholeOverManyShortCallsAndPowerCuts) {
+  boot();
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(mark());
+    film(40s, 500);
+  }
+  const log::rig::Files clips = log::rig::files_of(card_);
+  for (const bool cuts_power : {false, true}) {
+    Random random(1);
+    io::MemoryDisk archive;
+    ClipSender sender(card_);
+    int asked = 0;
+    for (bool more = true; more;) {
+      ASSERT_LT(asked, 10'000);
+      ClipLink link(archive, random);
+      more = sender.run(link, [&] { return link.asked < 4; }).value_or(true);
+      asked += link.asked;
+      if (cuts_power && asked < 100) archive.lose_power(random);
+      for (const log::ClipFile& clip :
+           log::list_clips(archive).value_or(std::vector<log::ClipFile>())) {
+        ASSERT_TRUE(archive.read(clip.name, 0, clip.bytes) == clips.at(clip.name));
+      }
+    }
+    EXPECT_THAT(log::list_clips(archive).value(), SizeIs(2));
+    if (!cuts_power) {
+      EXPECT_LT(asked, 1.5 * bytes_on_card() / kPieceBytes);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace leash::retention

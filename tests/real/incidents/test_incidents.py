@@ -1,0 +1,154 @@
+"""The archive alone shows what happened, by the commands of docs/incidents.md."""
+import csv
+import json
+import re
+import sys
+import time
+from collections import defaultdict
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+from PIL import Image
+
+from rig import LEASH, ROOT, Kserve, run, slow, steady, wait_for
+
+# Two robots face each other, 3 m apart. A picture's grey and the state both count the frames.
+FACING = """
+import numpy as np
+frames = 0
+def camera(captured):
+    global frames
+    frames += 1
+    pose = [x, 0, 0] if number == 1 else [3 - x, 0, math.pi]
+    robot.add_frame(captured, np.full((120, 160), frames % 256, np.uint8), [*pose, v, w, frames],
+                    format="mono8")
+"""
+
+
+def seconds(text):
+    return datetime.fromisoformat(text).timestamp()
+
+
+def clips(site, *folders):
+    return site.leash("log", "clips", *folders).stdout
+
+
+def frames_in(folder):
+    return list(map(json.loads, (folder / "frames.jsonl").read_text().splitlines()))
+
+
+@pytest.fixture
+def archive(site):
+    site.server(Kserve(slow(0.05, steady(0.5))).url, slots=4)
+    for name in "robot-1", "robot-2":
+        site.issue(name, "robot")
+    return site.archive()
+
+
+@pytest.fixture(scope="module")
+def rosbags():
+    run(ROOT / "tools/conda-env", ROOT / "build-checks/rosbags", "rosbags=0.11.0")
+    return ROOT / "build-checks/rosbags/bin"
+
+
+def test_a_collision_of_two_robots_is_reconstructed_from_the_archive(rosbags, site, archive):
+    log = archive.line + "\narchive_kb_s = 5000"
+    one, two = robots = [site.robot("", FACING, log=log) for _ in range(2)]
+    for robot in robots:
+        assert wait_for(lambda: robot.do("frames") > 5, 20)
+    for robot in robots:
+        robot.do("robot.set_task('go to aisle 7')")
+    assert wait_for(lambda: min(one.metres(), two.metres()) > 1.2, 30)
+    hit = time.time()
+    one.do("robot.set_local_stop(True)")
+    two.do("robot.set_hold(True); robot.mark('a bump, \"hard\"')")
+    for robot in robots:
+        assert wait_for(lambda: re.search(r"ms apart\n$", clips(site, robot.log)), 30)
+    ends = {"robot_1": one.do("x"), "robot_2": 3 - two.do("x")}
+    for robot in robots:
+        robot.exit()
+
+    logs = sorted(archive.folder.iterdir())
+    listed = clips(site, *logs)
+    assert re.search(r"(?s)robot-1: .*halted: .*local stop.*robot-2: .*marked: a bump", listed)
+    exported = site.leash("log", "export", *logs, "--rosbag", "hit.mcap", "--track", "track.csv",
+                          "--frames", "frames", "--csv", "ticks.csv")
+    assert exported.returncode == 0, exported.stderr
+
+    frames = frames_in(site.folder / "frames")
+    track = list(csv.DictReader((site.folder / "track.csv").open()))
+    bag = defaultdict(list)
+    read = run(rosbags / "python", Path(__file__).parent / "read_bag.py", site.folder / "hit.mcap")
+    for topic, _, message in map(json.loads, read.splitlines()):
+        bag[topic].append(message)
+    for robot, (name, end) in zip(robots, ends.items()):
+        own = [frame for frame in frames if frame["robot"] == robot.name]
+        counts = [round(frame["state"][5]) for frame in own]
+        assert counts == list(range(counts[0], counts[-1] + 1)), "the camera's every frame"
+        assert seconds(own[0]["time"]) < hit - 2 and seconds(own[-1]["time"]) > hit + 9
+        assert {bool(frame["plan"]) for frame in own} == {True, False}
+        for frame, count in zip(own, counts):
+            grey = Image.open(site.folder / "frames" / frame["image"]).getpixel((9, 9))[1]
+            assert abs(grey - count % 256) <= 1
+
+        rows = [row for row in track if row["robot"] == robot.name]
+        places = [float(row["x"]) for row in rows if row["x"]]
+        speeds = [float(row["v"]) for row in rows if row["v"]]
+        assert places[-1] == pytest.approx(end, abs=0.011) and len(places) > 8
+        assert max(speeds) == pytest.approx(0.5) and speeds[-1] <= 0.02
+
+        assert len(bag[f"/{name}/image/compressed"]) == len(bag[f"/{name}/state"]) == len(own)
+        assert [m["pose"]["position"]["x"] for m in bag[f"/{name}/pose"]] == pytest.approx(places)
+        measured = [m["twist"]["linear"]["x"] for m in bag[f"/{name}/odometry"]]
+        assert measured == pytest.approx(speeds)
+        commanded = sum(m["twist"]["linear"]["x"] for m in bag[f"/{name}/command"]) * 0.02
+        assert commanded == pytest.approx(robot.metres(), abs=0.3)
+        assert json.loads(bag[f"/{name}/plan"][-1]["data"])["model_version"] == "nav/1"
+    assert bag["/robot_2/pose"][0]["pose"]["orientation"]["z"] == pytest.approx(1)
+    assert {m["transforms"][0]["child_frame_id"] for m in bag["/tf"]} == {
+        "robot_1/base_link", "robot_2/base_link"}
+    assert any("a bump" in m["data"] for m in bag["/robot_2/events"])
+    run(rosbags / "rosbags-convert", "--src", "hit.mcap", "--dst", "converted", cwd=site.folder)
+
+
+def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archive):
+    robot = site.robot(setup=FACING, log=archive.line).drives()
+    robot.do("robot.mark('before the kill')")
+    assert wait_for(lambda: "frames from" in clips(site, robot.log), 20)
+    robot.kill()
+    robot.start(setup=FACING)
+    assert wait_for(lambda: "before the kill" in clips(site, archive.log_of(robot)), 40)
+    assert clips(site, archive.log_of(robot)) in clips(site, robot.log)
+    assert "cut short" in clips(site, archive.log_of(robot))
+
+    clip = min(archive.log_of(robot).glob("*.leashclip"))
+    clip.write_bytes(clip.read_bytes()[:300] + bytes(9) + clip.read_bytes()[309:])
+    damaged = site.leash("log", "export", archive.log_of(robot), "--frames", "frames")
+    assert damaged.returncode == 1 and clip.name in damaged.stderr
+    assert frames_in(site.folder / "frames")
+
+
+def test_a_robot_that_keeps_no_images_keeps_no_clips(site, archive):
+    robot = site.robot().drives()
+    robot.do("robot.mark('private')")
+    robot.exit()
+    assert 'marked: "private"' in site.leash("log", "show", robot.log).stdout
+    assert not list(robot.log.glob("*.leashclip"))
+
+
+def test_the_example_makes_a_table_for_training(site, archive):
+    robot = site.robot("first", FACING, log="keep_days = 1").drives(0.8)
+    robot.do("robot.set_task('=second, \"é\"')")
+    robot.drives(0.8).do("robot.mark()")
+    robot.exit()
+    run(sys.executable, ROOT / "examples/training_table.py", "set", robot.log, "--steps", 5,
+        "--leash", LEASH, cwd=site.folder)
+    rows = list(map(json.loads, (site.folder / "set/table.jsonl").open()))
+    assert {(row["episode_index"], row["task"]) for row in rows} == {
+        (0, "first"), (1, '=second, "é"')}
+    assert all((site.folder / "set" / row["image"]).exists() for row in rows)
+    # The state's speed is the last command before the capture, and the brake is 4 m/s^2.
+    steps = sorted(abs(row["action"][0][0] - row["state"][3]) for row in rows)
+    assert len(rows) > 20 and steps[len(rows) * 3 // 4] <= 0.3
+    assert max(row["action"][4][0] for row in rows) == 0.5
