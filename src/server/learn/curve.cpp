@@ -74,6 +74,12 @@ Duration Curve::median(int rows) const {
   return timed_ == 0 ? 0s : from_seconds(std::exp(dot(terms_, parts_of(rows))));
 }
 
+Duration Curve::least_median(int rows) const {
+  const Vector parts = parts_of(rows);
+  const double doubt = std::sqrt(dot(covariance_with(parts), parts));
+  return from_seconds(to_seconds(median(rows)) * std::exp(-2 * doubt));
+}
+
 double Curve::shape(int rows) const { return std::exp(dot(terms_, parts_of(rows)) - terms_[0]); }
 
 Curve::Vector Curve::parts_of(int rows) {
@@ -83,10 +89,14 @@ Curve::Vector Curve::parts_of(int rows) {
   return parts;
 }
 
+Curve::Vector Curve::covariance_with(const Vector& parts) const {
+  Vector with;
+  std::ranges::transform(covariance_, with.begin(), [&](auto& row) { return dot(row, parts); });
+  return with;
+}
+
 void Curve::learn(const Call& call) {
-  Vector gain;
-  std::ranges::transform(covariance_, gain.begin(),
-                         [&](auto& row) { return dot(row, call.parts); });
+  const Vector gain = covariance_with(call.parts);
   const double variance = dot(gain, call.parts) + kNoise;
   // A call from the heavy tail counts for no more than an ordinary slow one.
   const double most = 2 * std::sqrt(variance);

@@ -26,6 +26,8 @@ class Curve {
   void forget_pace();
   // Zero until there is a call.
   [[nodiscard]] Duration median(int rows) const;
+  // The least that the median may well be, for a size that has seldom or never been timed.
+  [[nodiscard]] Duration least_median(int rows) const;
   // How many times as long so many rows take as one.
   [[nodiscard]] double shape(int rows) const;
   // The calls that the level rests on.
@@ -43,6 +45,7 @@ class Curve {
 
   // How much of each term is in a call of so many rows.
   static Vector parts_of(int rows);
+  [[nodiscard]] Vector covariance_with(const Vector& parts) const;
   void learn(const Call& call);
   // By how much the latest calls were slower than the curve, in the median.
   [[nodiscard]] double median_surprise() const;

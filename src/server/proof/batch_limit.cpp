@@ -16,10 +16,9 @@ constexpr int kUnwantedShare = 100;
 // Nor is there a gain to show if, at this size, a frame still costs that share of a single call.
 constexpr int kRowsToShowNoGain = 4;
 constexpr double kLittleGain = 0.85;
+constexpr Duration kLongestUsefulCall = kLongestBudget * 9 / 10;
 
-bool is_in_time(const Curve& curve, int size) {
-  return curve.median(size) < kLongestBudget * 9 / 10;
-}
+bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLongestUsefulCall; }
 
 }  // namespace
 
@@ -109,8 +108,9 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
   const bool is_wanted = (proved < kRowsToShowTheGain && !gains_little(curve)) ||
                          4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
-  // Batches that are too slow to drive are seldom worth a trial.
-  if (proved > 1 && !is_in_time(curve, kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
+  // Batches that are surely too slow to drive are seldom worth a trial.
+  if (proved > 1 && curve.least_median(kLeastBatch) >= kLongestUsefulCall &&
+      now - kIdleProofLasts < proof_expires_) {
     if (now >= proof_expires_) proof_.suspend();
     return {};
   }
