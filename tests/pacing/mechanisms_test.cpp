@@ -42,6 +42,16 @@ TEST(Frames, KeepTheMomentumOfARobotThatIsSlowToGatherSpeed) {
   EXPECT_GT(short_pool(38, "limits.max_accel = 0.5").metres_per_server_s, 0.052);
 }
 
+TEST(Frames, WaitLongerForASlotWhereTheirLeasesAreLong) {
+  const Report report = audited(R"(
+    duration_s = 60
+    relays.count = 1
+    robots = [{count = 36, frame_kb = 1, camera_ms = 35, sync_ms = 10}]
+    servers = [{count = 3, median_ms = 72, tail_share = 0}])");
+  EXPECT_GT(report.metres, 780);
+  EXPECT_GT(report.pool_busy, 0.94);
+}
+
 TEST(Frames, LeaveMostOfAnOversizedPoolIdle) {
   const Report report = audited(R"(
     duration_s = 15
@@ -176,6 +186,15 @@ TEST(Batches, GrowAndWaitToFillWhileSlotsAreShort) {
     robots = [{count = 50, frame_kb = 1}]
     servers = [{count = 2, median_ms = 72, tail_from_ms = 93, batch = 16, batch_cost = 0.13}])");
   EXPECT_GT(report.metres, 300);
+}
+
+TEST(Batches, AreAskedForThoughALoadsFirstOnesHaveAKnownRow) {
+  const Report report = audited(R"(
+    duration_s = 30
+    relays.count = 1
+    robots = [{count = 50, frame_kb = 1, camera_ms = 35, sync_ms = 10}]
+    servers = [{count = 6, median_ms = 150, tail_share = 0, batch = 4, batch_cost = 0.26}])");
+  EXPECT_GT(report.metres, 315);  // Single calls drive 282 m, and pairs 360.
 }
 
 TEST(Batches, StaySmallEnoughToBeInTime) {

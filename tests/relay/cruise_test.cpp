@@ -29,6 +29,21 @@ class CruiseTest : public testing::Test {
   wire::Profile profile_ = usual_profile();
 };
 
+TEST_F(CruiseTest, AFrameIsTheMoreUrgentTheMoreItsRobotWouldLoseByWaitingForTheNext) {
+  // Its plan would start at about 0.22 s, and the next frame's at 0.28.
+  const auto of = [&](Lease last, double waited_s = 0) {
+    return urgency(timing(), last, {usual_latency(0.2)}, 0, timing().uplink_s() + waited_s);
+  };
+  const double gathers_speed = of({0.22, 0.5});
+  const double cruises = of({0.22, 1});
+  const double stands = of({-5, 1});
+  const double has_time = of({0.35, 1});
+  EXPECT_GT(gathers_speed, std::max(cruises, stands) + 0.02);
+  EXPECT_NEAR(stands, 0, 0.02);
+  EXPECT_LT(has_time, std::min(cruises, stands) - 0.02);
+  EXPECT_LT(of({0.22, 0.5}, 0.02), gathers_speed) << "a frame that has waited is worth less";
+}
+
 TEST_F(CruiseTest, LikeRobotsShareOnePredictionForAMoment) {
   const Instant now(1h);
   const Service service{usual_latency(0.25)};

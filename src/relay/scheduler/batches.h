@@ -12,7 +12,7 @@ namespace leash::relay {
 
 // Chooses each tier's ride, and moves the size of its batches toward the best, judging by one robot
 // that is drawn.
-void plan_batches(Instant now, const Fleet& fleet, Pool& pool, Ride ride, Predictor& predictor,
-                  Random& random);
+void plan_batches(Instant now, const Fleet& fleet, Pool& pool, Ride ride, Duration max_wait,
+                  Predictor& predictor, Random& random);
 
 }  // namespace leash::relay
