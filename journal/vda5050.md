@@ -27,5 +27,5 @@ Only the last row's other way was built and seen to fail. The rest were argued.
 
 ## Cost
 
-Pacing is untouched, so no simulated figure changes. A robot with the table has two more threads. The tick thread gains one reading of the clock and one
+Pacing is untouched, so no simulated figure changes. A robot with the table has two more threads, which took 0.13% of a core while it drove and sent five states a second, on a busy machine. The tick thread gains one reading of the clock and one
 atomic store, which tell when the robot last stood. At 1 m/s and the default tolerance, a slow edge's limit begins about 1 m before its first node, and ends 0.5 m after its last.

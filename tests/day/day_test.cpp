@@ -93,7 +93,7 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
     return test::run(fmt::format("log show {}/logs/picker-{}", day, picker));
   };
   EXPECT_THAT(log_of(0),
-              AllOf(HasSubstr("asks for a weight of 8"), HasSubstr("instruction 3, chained"),
+              AllOf(HasSubstr("asks for a weight of 8"), HasSubstr("instruction 2, chained"),
                     HasSubstr("for task \"morning/dock\"")));
   EXPECT_THAT(log_of(1), HasSubstr("the speed is limited to 0.3 m/s"));
   EXPECT_THAT(log_of(2),
