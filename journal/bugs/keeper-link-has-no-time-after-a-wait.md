@@ -26,3 +26,6 @@ expiry. That is a stall and 2 ms of link, and a keeper's link may take 8. Both m
 
 With 100 keepers on 25 servers of 350 ms, it costs nothing at the defaults, 1.5% at an expiry of 1,500 ms, and 14% with an eased stop at 500 ms. A margin
 that followed the measured round trip would win most of that back on a quick link, but a lease's length would then vary while the robot runs.
+
+Five of 400 drawn fleets then lost a tick to stalls of 11.7 to 11.9 ms, on a round trip of exactly 8 ms. The allowance for the clocks' drift takes
+about 0.3 ms, so the robot now warns of a round trip from 7.7 ms.

@@ -17,7 +17,7 @@ std::string describe_round_trip(const keeper::Health& health) {
   return fmt::format(
       "the link is too slow: {}, and must stay under {}, so use a faster line or take a buffer out "
       "of it",
-      took, keeper::kLongestRoundTrip / 1ms);
+      took, keeper::kLongestRoundTrip / 1.0ms);
 }
 
 std::string describe_limits(const leash_limits& theirs, const guard::Limits& ours) {

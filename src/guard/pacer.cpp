@@ -77,12 +77,17 @@ bool Pacer::has_time_to_start(const Schedule& schedule, Instant now) const {
 bool Pacer::runs_late(const Lease& lease, Instant now) const {
   const Schedule& running = lease.running();
   if (is_too_soon(now, running.at(tick_))) return true;
-  // However late in its tick, a blend is no faster than a base that has braked by itself.
-  if (lease.blends_on(tick_)) return false;
+  // Until its tick ends, a blend is no faster than a base that has braked by itself.
+  if (lease.blends_on(tick_)) return brakes_until(now) > next_tick_at();
   if (!arrives_in_time(now, 0ms)) return true;
   if (tick_ >= running.brake_tick) return false;
   if (limits_.base.only_times_out()) return now > fresh_until(running, false);
   return now + kLongestStall + kQuarter > running.expires;
+}
+
+// A base that has begun to brake by itself goes on until it reads a command, up to its lag later.
+Instant Pacer::brakes_until(Instant sent) const {
+  return sent > holds_until_ ? sent + limits_.base.lag : sent;
 }
 
 // Whether this tick's command is sure to reach the base before that has braked by itself for over
@@ -155,7 +160,7 @@ int Pacer::quarters_to_leave_out(const Lease& lease, Instant now) const {
   int quarters = 0;
   while (quarters < std::min(spare_quarters_, kQuarters - 1) &&
          is_too_soon(now, full_brake(lease, quarters)) &&
-         now < holds_until_ + kTickPeriod - (quarters + 1) * kQuarter &&
+         brakes_until(now) < holds_until_ + kTickPeriod - (quarters + 1) * kQuarter &&
          lease.has_room_for(tick_, full_brake(lease, quarters + 1))) {
     ++quarters;
   }

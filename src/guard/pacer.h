@@ -50,6 +50,7 @@ class Pacer {
 
  private:
   void fall_silent(Instant now, const Report& report);
+  [[nodiscard]] Instant brakes_until(Instant sent) const;
   [[nodiscard]] bool arrives_in_time(Instant now, Duration lapse) const;
   [[nodiscard]] Instant fresh_until(const Schedule& schedule, bool starts) const;
   [[nodiscard]] bool is_too_soon(Instant now, Velocity next) const;

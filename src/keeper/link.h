@@ -39,7 +39,7 @@ enum class Trouble : std::uint8_t {
 };
 
 // A command and its answer must fit in a tick, along with the longest stall that costs no tick.
-inline constexpr Duration kLongestRoundTrip = kTickPeriod - guard::kLongestStall;
+inline constexpr Duration kLongestRoundTrip = guard::kLongestWait;
 
 // Counts run from the Link's start.
 struct Health {

@@ -289,13 +289,13 @@ TEST_F(KeeperLink, ALinkThatLeavesNoRoomForAStallIsSlow) {
     }
   };
   talk(21ms);
-  drive_over(8ms, 100);
+  drive_over(7700us, 100);
   drive_over(15ms, 10);
   EXPECT_FALSE(link.health().slow);
-  drive_over(8100us, 50);
+  drive_over(7800us, 50);
   drive_over(1ms, 10);
   EXPECT_TRUE(link.health().slow);
-  drive_over(8ms, 50);
+  drive_over(7700us, 50);
   EXPECT_FALSE(link.health().slow);
 }
 

@@ -76,6 +76,17 @@ TEST(Sim, AShortStallCostsNoTickOnAKeepersSlowLinkAtEitherEndOfALease) {
   }
 }
 
+TEST(Sim, ALateBlendDoesNotSpeedUpABaseThatReadsStamps) {
+  const Simulated run(R"(
+    duration_s = 90
+    limits = {base_timeout_ms = 50}
+    robots = [{count = 16, base = "stamped", camera_fps = 29}]
+    servers = [{count = 16}]
+    faults = [{kind = "pause", target = "pickers", at_s = 1, for_s = 0.019, every_s = 0.1013}])");
+  EXPECT_EQ(run.report.broken_promises, 0);
+  EXPECT_GT(run.report.metres, 5);
+}
+
 TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   const auto metres_with = [](int cpu_factor) {
     return Simulated(fmt::format(R"(
