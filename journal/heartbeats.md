@@ -25,8 +25,7 @@ per server-second, and `empty` and `strict-board` did not move. On shared radios
 
 With 64 real robots on a busy machine, three runs of each build in turn killed, paused and cut off the steering relay. The nine
 failovers' mean lapses were 154 to 209 ms before, and the longest lapse 1,560. After, eight were 132 to 166 ms. The ninth, a cut, was 358 ms,
-with a longest of 740. One of six further cuts was alike. In both, the fleet failed over as usual and faltered three seconds later, and the
-run refused 73 to 106 plans as `missed_tick`, against under 20. The cause is not known.
+with a longest of 740. One of six further cuts was alike. Both were [stalls of the one disk](bugs/falter-after-a-cut.md) that all the robots shared.
 
 ## What failed
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <utility>
 
 #include "guard/limits.h"
@@ -233,6 +234,14 @@ std::optional<Trouble> lack_of_disk(const RobotState& robot) {
   return Trouble{&robot, Trouble::kDiskLow, "its disk is full in " + rough_time(left_s)};
 }
 
+std::optional<Trouble> silent_radio(const RobotState& robot) {
+  const std::uint32_t silent = robot.telemetry().silent_interfaces();
+  if (silent == 0) return {};
+  return Trouble{&robot, Trouble::kRadioDown,
+                 fmt::format("number {} of its `interfaces` does not reach its relay",
+                             std::countr_zero(silent) + 1)};
+}
+
 }  // namespace
 
 Versions versions_in(const States& states) {
@@ -307,6 +316,7 @@ std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Ve
     add(creep_of(robot));
   }
   add(lack_of_disk(robot));
+  add(silent_radio(robot));
   return troubles;
 }
 

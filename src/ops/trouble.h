@@ -24,10 +24,12 @@ struct Trouble {
     kNoPlans,
     kOnFallback,
     kCreeping,
-    kDiskLow
+    kDiskLow,
+    kRadioDown
   };
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"doubled", "halted", "unheard", "no_plans", "on_fallback", "creeping", "disk_low"});
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "on_fallback",
+                                       "creeping", "disk_low", "radio_down"});
 
   const RobotState* robot = nullptr;
   Kind kind = kHalted;

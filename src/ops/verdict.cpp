@@ -337,6 +337,7 @@ class Judge {
     tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
+    tell(Trouble::kRadioDown, "radio_down", "short of a radio", names_of);
   }
 
   // A model may well be slower under a load that it carries, so this needs robots that suffer.

@@ -49,6 +49,13 @@ void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary)
   if (!primary.courier.backed_up()) send_last_frame(now, primary);
 }
 
+void FrameSender::send_sample(const RelayLink& primary, RelayLink& standby) const {
+  if (!std::exchange(standby.wants_sample, false) || standby.servers == primary.servers) return;
+  wire::Envelope sample = last_frame_;
+  sample.mutable_frame()->clear_epoch();
+  standby.channel.send(sample);
+}
+
 void FrameSender::on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary) {
   from.goal_digest = echo.goal_digest();
   if (echo.has_intake()) from.courier.on_intake(now, echo.intake());
@@ -63,7 +70,11 @@ void FrameSender::on_current_echo(const wire::Echo& echo) {
 }
 
 void FrameSender::on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt) {
-  if (!from.courier.on_receipt(now, from.channel, receipt)) return;
+  if (!from.courier.on_receipt(now, from.channel, receipt)) {
+    if (losses_.awaits_a_frame() && !from.courier.busy())
+      from.filled_until = from.burst_until = now + kReceiptsCome;
+    return;
+  }
   if (!from.courier.trickles()) losses_.on_progress();
   from.filled_until = now + (from.courier.busy() ? kReceiptsCome : 0s);
   if (carried_goal_ == 0 || from.courier.busy()) return;
@@ -102,6 +113,7 @@ bool FrameSender::has_room(Instant now, const RelayLink& relay) const {
   // One frame may follow the last parts of a goal image.
   if (relay.courier.busy() && (relay.courier.backed_up() || losses_.awaits_a_frame())) return false;
   if (!losses_.awaits_a_frame()) return true;
+  if (now < relay.burst_until) return false;
   // A relay may ask for every frame. So while none arrives, their gaps double.
   const Duration overdue = frame_sent_ - std::min(unanswered_since_, frame_sent_) -
                            relay.path().least_round_trip() - kAnswersCome;

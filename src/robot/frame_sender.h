@@ -6,10 +6,10 @@
 #include <span>
 #include <string_view>
 
-#include "robot/attachment.h"
 #include "robot/frame_losses.h"
 #include "robot/goal_sender.h"
 #include "robot/pilot.h"
+#include "robot/relay_link.h"
 
 namespace leash::robot {
 
@@ -43,6 +43,9 @@ class FrameSender {
   void on_attached(const RelayLink& primary);
   // Repeats the last frame, if the relay that was left may have missed it.
   void resend(Instant now, const RelayLink& left, RelayLink& primary);
+  // Copies the last frame to a standby that has asked for one. Only a call can show that its
+  // servers are mended.
+  void send_sample(const RelayLink& primary, RelayLink& standby) const;
   void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary);
   // Likewise, once the echo is known to be of the present epoch.
   void on_current_echo(const wire::Echo& echo);

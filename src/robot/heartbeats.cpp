@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "robot/attachment.h"
 #include "wire/stamp.h"
 #include "wire/throttle.h"
 
@@ -24,19 +23,26 @@ constexpr double kGoodRadioLoss = 0.01;
 
 // A lossy radio can silence the primary three times in a row. Each further echo that the robot
 // waits for makes a real failover a probe longer, so up to 2% of packets lost it waits for none.
-int echoes_to_fail_over(double radio_loss) {
-  return std::clamp(static_cast<int>(70 * radio_loss), 3, 7);
-}
+int echoes_to_fail_over(double loss) { return std::clamp(static_cast<int>(90 * loss), 3, 8); }
 
-// Probes must not be what keeps a slow relay slow. And unless three of them span the patience, each
-// echo of a witness puts off the verdict of has_failed() again.
-Duration least_probe_gap(const RelayLink& primary) { return primary.path().patience() / 2 + 1ms; }
+// Probes must not be what keeps a slow relay slow. Slowness that all paths have is the radio's.
+Duration least_probe_gap(std::span<const RelayLink> links, const RelayLink& primary) {
+  const Duration own = primary.path().patience();
+  Duration shared = links.size() > 1 ? own : 0s;
+  for (const RelayLink& relay : links) shared = std::min(shared, relay.path().patience());
+  return (own - shared) / 2 + shared / 8 + 1ms;
+}
 
 }  // namespace
 
 bool has_lapsed(Instant now, const RelayLink& relay) {
   return relay.path().echoed()[0] <
          now - 2 * (kStandbyPeriod + relay.throttle) - relay.slack - 100ms;
+}
+
+bool has_failed(Instant now, const RelayLink& primary, const RelayLink& witness) {
+  return now >= std::max(witness.witness.proves_death, primary.filled_until) &&
+         !has_lapsed(now, witness);
 }
 
 void Heartbeats::on_echo(Instant now, RelayLink& from, const wire::Echo& echo,
@@ -59,6 +65,7 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
   deaf_ = links.size() > 1 && std::ranges::all_of(links, [&](const RelayLink& relay) {
             return now - kProbePeriod >= relay.path().overdue_at();
           });
+  if (primary != nullptr) probe_gap_ = least_probe_gap(links, *primary);
   const auto due = [&](const RelayLink& relay) { return now >= next(relay, primary); };
   // A relay that throttles is spared the race, and turns robots away by itself.
   const bool with_primary =
@@ -114,7 +121,7 @@ Instant Heartbeats::next_usual(const RelayLink& relay, const RelayLink* primary)
   const Instant latest = sent + kStandbyPeriod + slack(primary);
   if (&relay != primary) {
     if (relay.race.in_doubt() && primary->throttle == 0s) {
-      return sent + std::clamp(least_probe_gap(*primary), kInTurnPeriod, kStandbyPeriod);
+      return sent + std::clamp(primary->path().patience() / 2 + 1ms, kInTurnPeriod, kStandbyPeriod);
     }
     const bool missed = relay.slack > 0s && relay.path().overdue_at() != kNever;
     return missed || relay.better_since != kNever || primary->loses_frames ? sent + kIdlePeriod
@@ -140,20 +147,22 @@ Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const
   const Instant overdue = primary->path().overdue_at();
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle) return next;
   const Duration probe =
-      std::max(in_turn_ && !deaf_ ? kProbePeriod : kIdleProbePeriod, least_probe_gap(*primary)) +
+      std::max(in_turn_ && !deaf_ ? kProbePeriod : kIdleProbePeriod, probe_gap_) +
       primary->throttle / 2;
-  return std::min(next, std::max(overdue, sent + probe));
+  // Other robots have done the first wait.
+  const bool warned = alarmed_ > primary->path().echoed()[0];
+  return std::min(next, std::max(warned ? alarmed_ : overdue, sent + probe));
 }
 
-bool Heartbeats::has_failed(Instant now, const RelayLink& primary, const RelayLink& witness) const {
-  if (now < primary.filled_until) return false;
+void Heartbeats::on_witness(const RelayLink& primary, RelayLink& other) const {
+  if (++other.witness.echoes < echoes_to_fail_over(std::max(radio_loss_, primary.loss()))) return;
+  // The primary was probed beside each of the witness's last three. It gets time to answer all of
+  // those probes but the last, though less than for a lone one: jitter seldom holds up them all.
   const wire::Path& own = primary.path();
-  // The primary was probed beside each of the witness's last three, and has had time to answer
-  // all of those probes but the last.
-  if (witness.echoes_alone < echoes_to_fail_over(radio_loss_)) return false;
-  const auto& [newest, middle, oldest] = witness.path().echoed();
-  return oldest > own.echoed()[0] && oldest >= own.overdue_at() - own.patience() &&
-         now >= middle + own.patience() && !has_lapsed(now, witness);
+  const auto& [newest, middle, oldest] = other.path().echoed();
+  if (oldest <= own.echoed()[0] || oldest < own.overdue_at() - own.patience()) return;
+  other.witness.proves_death = std::min(other.witness.proves_death,
+                                        middle + own.patience() - 2 * radio_jitter(primary, other));
 }
 
 }  // namespace leash::robot

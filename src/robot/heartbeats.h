@@ -9,15 +9,14 @@
 #include <functional>
 #include <span>
 
-#include "guard/units.h"
-#include "wire/robot.pb.h"
+#include "robot/relay_link.h"
 
 namespace leash::robot {
 
-struct RelayLink;
-
 // A standby that has missed two heartbeats is no refuge.
 bool has_lapsed(Instant now, const RelayLink& relay);
+// The primary has been silent while the witness answered.
+bool has_failed(Instant now, const RelayLink& primary, const RelayLink& witness);
 
 class Heartbeats {
  public:
@@ -25,8 +24,10 @@ class Heartbeats {
   void set_in_turn(bool in_turn) { in_turn_ = in_turn; }
   [[nodiscard]] bool in_turn() const { return in_turn_; }
 
-  // Call it before the relay's Echoes take the echo.
+  // Call it before the relay's Path takes the echo.
   void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, const RelayLink* primary);
+  // Call it after that, for a relay that is not the primary.
+  void on_witness(const RelayLink& primary, RelayLink& other) const;
   // The primary has answered a frame, or sent a plan.
   void on_sign_of_life(Instant now) { heard_ = now; }
   // When a frame's answer will be missing, with no heartbeat since.
@@ -41,11 +42,10 @@ class Heartbeats {
             const std::function<void(RelayLink&)>& send);
   [[nodiscard]] Instant next(const RelayLink& relay, const RelayLink* primary) const;
 
-  // The primary has been silent while the witness answered.
-  [[nodiscard]] bool has_failed(Instant now, const RelayLink& primary,
-                                const RelayLink& witness) const;
-  // The share of heartbeats to standbys that get no echo.
-  [[nodiscard]] double radio_loss() const { return radio_loss_; }
+  // The share of heartbeats that the robot's own radio costs an echo.
+  [[nodiscard]] double radio_loss(const RelayLink& primary, const RelayLink& other) const {
+    return std::max(radio_loss_, std::min(primary.loss(), other.loss()));
+  }
 
  private:
   [[nodiscard]] Duration slack(const RelayLink* primary) const;
@@ -61,7 +61,8 @@ class Heartbeats {
   bool deaf_ = false;       // No relay answers, as in a roam, so quick probes could show nothing.
   bool watched_ = false;    // Every standby would pass an alarm on.
   bool unsettled_ = false;  // The primary's last round trip was far from the usual.
-  double radio_loss_ = 0;
+  double radio_loss_ = 0;   // Of the last few heartbeats to standbys.
+  Duration probe_gap_{};    // The least.
   bool in_turn_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "robot/reporter.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -81,7 +83,11 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_min_radius_um(static_cast<std::uint32_t>(limits.min_radius_um));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
   profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_));
-  if (!radio_.cell().empty()) *profile.mutable_radio() = radio_;
+  if (const std::size_t interface = to.channel.interface_use().frames; interface > 0) {
+    profile.mutable_radio()->set_cell(fmt::format("interface {}", interface + 1));
+  } else if (!radio_.cell().empty()) {
+    *profile.mutable_radio() = radio_;
+  }
   profile.set_camera_us(wire::to_wire(camera_lag_));
   profile.set_round_trip_us(wire::to_wire(to.path().round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
@@ -113,7 +119,10 @@ void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
   telemetry.set_instruction(pilot_.instruction_text().substr(0, kTelemetryInstructionBytes));
 }
 
-void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
+void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat& beat) {
+  const wire::InterfaceUse use = primary.channel.interface_use();
+  told_interface_ = use.frames;
+  telemetry_.set_silent_interfaces(use.silent);
   told_changes_ = pilot_.changes();
   fill_progress(now, pilot_, beat);
   beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));

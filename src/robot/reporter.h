@@ -26,16 +26,20 @@ class Reporter {
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
-  // True if it has roamed.
+  // That of the first interface. True if it has roamed.
   bool set_radio(const wire::Radio& radio) {
     return std::exchange(radio_, radio).cell() != radio.cell();
+  }
+  // Its frames now take another interface than the primary has booked them on.
+  [[nodiscard]] bool has_changed_radio(const RelayLink& primary) const {
+    return primary.channel.interface_use().frames != told_interface_;
   }
   void count_malformed() { telemetry_.set_malformed(telemetry_.malformed() + 1); }
 
   // For any relay.
   void fill_profile(const RelayLink& to, wire::Profile& profile) const;
   // For the primary alone.
-  void fill_state(Instant now, wire::Heartbeat& beat);
+  void fill_state(Instant now, const RelayLink& primary, wire::Heartbeat& beat);
   void on_attached(Instant now) { next_telemetry_ = now; }
   void on_timer(Instant now);
   // The primary has echoed the heartbeat that left at `asked`.
@@ -60,6 +64,7 @@ class Reporter {
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;
   std::uint64_t told_changes_ = 0;
+  std::size_t told_interface_ = 0;
   bool told_trouble_ = false;
   wire::SignOff sign_off_;
   wire::Farewell farewell_;

@@ -63,6 +63,7 @@ bool DialledBundle::on_dialled(LinkId session, const std::string& relay, bool ta
     return false;
   }
   relay_ = relay;
+  came_up_ = now;
   takes_probes_ = takes_probes;
   legs_[index].joins = false;
   choice_.set_usable(index, true);
@@ -118,6 +119,14 @@ void DialledBundle::on_timer(Instant now) {
 }
 
 std::vector<LinkId> DialledBundle::sessions() const { return sessions_in(legs_); }
+
+InterfaceUse DialledBundle::interface_use() const {
+  InterfaceUse use{.frames = choice_.chosen()};
+  for (std::size_t index = 0; heard_ > came_up_ + kRedialAfter && index < legs_.size(); ++index) {
+    if (!choice_.is_usable(index)) use.silent |= 1U << index;
+  }
+  return use;
+}
 
 std::size_t DialledBundle::index_of(LinkId session) const {
   return std::ranges::find(legs_, session, &Leg::session) - legs_.begin();

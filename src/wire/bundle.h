@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "wire/arrivals.h"
+#include "wire/network.h"
 #include "wire/route.h"
 #include "wire/route_choice.h"
 
@@ -27,7 +28,7 @@ class DialledBundle {
 
   [[nodiscard]] bool has(LinkId session) const { return index_of(session) < legs_.size(); }
   [[nodiscard]] std::vector<LinkId> sessions() const;
-  [[nodiscard]] std::size_t frame_interface() const { return choice_.chosen(); }
+  [[nodiscard]] InterfaceUse interface_use() const;
 
  private:
   struct Leg : Route {
@@ -53,6 +54,7 @@ class DialledBundle {
   std::uint64_t token_ = 0;
   bool takes_probes_ = false;
   bool relay_has_token_ = false;
+  Instant came_up_;
   Instant heard_ = Instant::min();  // By any route.
   Arrivals arrivals_;
   std::string load_;  // The newest that was timed.

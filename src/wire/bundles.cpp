@@ -40,9 +40,9 @@ void Bundles::send(LinkId link, std::string_view bytes) {
   sessions_.send_in(link, bytes, Mark::kIfSmall);
 }
 
-std::size_t Bundles::frame_interface(LinkId link) const {
+InterfaceUse Bundles::interface_use(LinkId link) const {
   const DialledBundle* bundle = bundle_in(dialled_, link);
-  return bundle != nullptr ? bundle->frame_interface() : 0;
+  return bundle != nullptr ? bundle->interface_use() : InterfaceUse{};
 }
 
 std::optional<LinkId> Bundles::on_dialled(LinkId session, const std::string& relay,

@@ -14,6 +14,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "wire/network.h"
 #include "wire/sessions.h"
 
 namespace leash::wire {
@@ -32,7 +33,7 @@ class Bundles {
   LinkId dial(const std::string& site, const std::string& address);
   void close(LinkId link);
   void send(LinkId link, std::string_view bytes);
-  [[nodiscard]] std::size_t frame_interface(LinkId link) const;
+  [[nodiscard]] InterfaceUse interface_use(LinkId link) const;
 
   // Gives the link that has come up with that session, if one has.
   std::optional<LinkId> on_dialled(LinkId session, const std::string& relay, bool takes_probes);

@@ -55,6 +55,7 @@ class Channel {
   [[nodiscard]] const Path& path() const { return path_; }
 
   [[nodiscard]] LinkId link() const { return link_; }
+  [[nodiscard]] InterfaceUse interface_use() const { return network_->interface_use(link_); }
 
  private:
   void give_up_oldest();
@@ -71,6 +72,7 @@ class Channel {
   Path path_;
   std::vector<Assembly> assemblies_;
   std::uint32_t cut_short_ = 0;
+  Instant reassured_ = Instant::min();  // When a slow burst last got a receipt.
   Duration spread_{};
   std::unique_ptr<Arrivals> begun_;  // The numbers of messages in parts. Most links see none.
   Arrivals arrivals_;

@@ -38,6 +38,12 @@ struct Identity {
   std::string pool;  // Of a server that is one of a pool's replicas.
 };
 
+// How a link uses the node's interfaces. They are numbered from 0, the preferred first.
+struct InterfaceUse {
+  std::size_t frames = 0;    // The one that carries its frames now.
+  std::uint32_t silent = 0;  // A bit for each that has not reached the far end for seconds.
+};
+
 // No call here calls back into the Node before it returns. Unknown links are ignored.
 class Network {
  public:
@@ -65,8 +71,7 @@ class Network {
   // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,
   // doubled or overtaken. Dropped if the link is not up.
   virtual void send(LinkId link, std::string_view bytes) = 0;
-  // Which of the node's interfaces carries the link's frames now.
-  [[nodiscard]] virtual std::size_t frame_interface(LinkId /*link*/) const { return 0; }
+  [[nodiscard]] virtual InterfaceUse interface_use(LinkId /*link*/) const { return {}; }
   // The link runs under a key that has been replaced, and its relay has not taken the new one. That
   // relay may be a stolen one, which only a link to another can show.
   [[nodiscard]] virtual bool is_doubted(LinkId /*link*/) const { return false; }

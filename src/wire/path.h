@@ -17,6 +17,10 @@ class Path {
   void on_sent(Instant now);
   // Of the one that left at `sent`. An echo that is repeated or overtaken is ignored.
   void on_echo(Instant now, Instant sent);
+  // The far end is still taking a large message, which small ones may be waiting behind.
+  void on_progress(Instant now) {
+    if (unanswered_since_ != kNever) unanswered_since_ = now;
+  }
   // The far end has said at once that it has the whole of a large message.
   void on_delivered(Instant now, Instant sent, std::size_t bytes);
   void set_loss(double share) { loss_ = share; }

@@ -17,6 +17,18 @@ constexpr Duration kLongestWariness = 10s;
 // it by one. So it settles where a queue loses one in nine, and lighter random loss costs no pace.
 constexpr double kArrivalsForALoss = 8;
 
+struct Bounds {
+  double least_window;      // However long the queue is, since that may be others' doing.
+  std::size_t least_burst;  // However slow the path is.
+  Duration slowest_burst;
+};
+// A robot has one frame under way, and parts would only cost it round trips.
+constexpr Bounds kOnARadio{SendWindow::kFirst, SendWindow::kFirst, 3 * SendWindow::kLongQueue};
+// Many robots' requests would pile up as bursts.
+constexpr Bounds kToAServer{16, 0, SendWindow::kLongQueue};
+
+const Bounds& bounds_of(bool radio) { return radio ? kOnARadio : kToAServer; }
+
 }  // namespace
 
 void SendWindow::on_arrived(Instant now, std::size_t arrived, Duration queued, std::size_t wanted,
@@ -31,9 +43,9 @@ void SendWindow::on_arrived(Instant now, std::size_t arrived, Duration queued, s
     } else if (parts_ < enough) {
       parts_ += parts / kArrivalsForALoss;
     }
-  } else if (queued > kLongQueue && parts_ > kFirst) {
-    // No further, since the queue may be others' doing.
-    parts_ = std::max<double>(kFirst, parts_ - parts / 2);
+  } else if (const double least = bounds_of(radio_).least_window;
+             queued > kLongQueue && parts_ > least) {
+    parts_ = std::max(least, parts_ - parts / 2);
   }
   parts_ = std::min(parts_, kMostWindow);
 }
@@ -50,15 +62,17 @@ void SendWindow::on_overflow(Instant now, std::size_t too_many) {
 
 // If they also queued little, they would have made a good burst.
 void SendWindow::on_passed_whole(Instant now, std::size_t parts, Duration queued) {
-  if ((parts > kFirst && queued >= kLongQueue) || is_wary(now)) return;
+  const Bounds& bounds = bounds_of(radio_);
+  if ((parts > bounds.least_burst && queued >= bounds.slowest_burst) || is_wary(now)) return;
   // Frames vary a little in size.
   burst_ = std::max(burst_, parts + parts / 8);
 }
 
 // The path has slowed, and heartbeats wait behind each burst.
 void SendWindow::on_spread(Duration spread) {
-  if (spread <= kLongQueue || burst_ <= kFirst) return;
-  burst_ = kFirst;
+  const Bounds& bounds = bounds_of(radio_);
+  if (spread <= bounds.slowest_burst || burst_ <= bounds.least_burst) return;
+  burst_ = bounds.least_burst;
   parts_ = std::min<double>(parts_, kFirst);
 }
 

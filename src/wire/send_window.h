@@ -15,7 +15,9 @@ class SendWindow {
   // The window grows while parts queue for under half of this, and shrinks if they queue for more.
   static constexpr Duration kLongQueue = 50ms;
 
-  explicit SendWindow(std::size_t first_burst) : burst_(first_burst) {}
+  // Only a radio is trusted with no more than kFirst at first.
+  explicit SendWindow(std::size_t first_burst)
+      : burst_(first_burst), radio_(first_burst <= kFirst) {}
 
   [[nodiscard]] std::size_t burst() const { return burst_; }
   [[nodiscard]] double parts() const { return parts_; }
@@ -40,6 +42,7 @@ class SendWindow {
 
  private:
   std::size_t burst_;
+  bool radio_;
   double parts_ = kFirst;
   Instant narrowed_ = Instant::min();
   Duration wary_for_{};

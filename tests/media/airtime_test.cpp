@@ -45,6 +45,12 @@ TEST(Airtime, RobotsThatStartTogetherInASwampedCellDriveWithFourRelaysToo) {
   EXPECT_GT(metres_with(4), 0.67 * metres_with(1));
 }
 
+TEST(Airtime, SlowRoamsMoveNobody) {
+  const Simulated run(with_cameras("radios = {cells = 8, roam_every_m = 5, roam_ms = [2000]}"));
+  EXPECT_LT(run.report.relay_moves, 10);
+  EXPECT_GT(run.report.metres, 300);
+}
+
 TEST(Airtime, AFullCellLeavesItsSlotsToTheOthers) {
   const Simulated run(R"(duration_s = 20
     limits.expire_after_ms = 1500

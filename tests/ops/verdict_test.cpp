@@ -105,6 +105,12 @@ TEST_F(Verdict, AServerThatDoesNotTellItsPathMayOnlyBeFar) {
   EXPECT_THAT(words_, testing::HasSubstr("too slow or too far away"));
 }
 
+TEST_F(Verdict, ARobotThatDrivesOnOneOfItsTwoRadiosIsNamed) {
+  robot(0).mutable_telemetry()->set_silent_interfaces(0b10);
+  EXPECT_EQ(next_verdict(), "warning radio_down");
+  EXPECT_THAT(words_, HasSubstr(robot(0).name()));
+}
+
 TEST_F(Verdict, ServersThatAreColdForAMomentAreNoFaultWhileOthersServe) {
   first_servers(10, [](ServerState& server) { server.set_health(kCold); });
   EXPECT_EQ(next_verdict(), "well none");

@@ -493,7 +493,7 @@ TEST_F(Paths, AndTheTimeForWhichThatServerIdledDoesNotCountAgainstIt) {
   EXPECT_GT(speed_for(5s), 0.85);
 }
 
-// A relay with no robots makes no calls, so it goes on saying that its server is too late.
+// A relay with no robots makes no calls, so only samples show that its server is quick again.
 TEST_F(Paths, RobotsReturnToAWideServerAfterItsSlowSpell) {
   start({.robots = 6, .model = 300ms, .slots = 24});
   const std::string first = steering().name;
@@ -513,8 +513,7 @@ TEST_F(Paths, RobotsReturnToAWideServerAfterItsSlowSpell) {
   }
 }
 
-// Broken servers count as one slot, and so does this one.
-TEST_F(Paths, DISABLED_ARobotLeavesBrokenServersForASingleSoundSlot) {
+TEST_F(Paths, ARobotLeavesBrokenServersForASingleSoundSlot) {
   start({});
   const std::string first = steering().name;
   rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 1});
@@ -526,6 +525,25 @@ TEST_F(Paths, DISABLED_ARobotLeavesBrokenServersForASingleSoundSlot) {
   server_->output = [](std::uint64_t) { return fail("broken"); };
   board_.run_for(10s);
   EXPECT_GT(speed_for(20s), 0.1);
+}
+
+TEST_F(Paths, SamplesKeepARobotFromBrokenServersAndShowTheirMend) {
+  start({.model = 300ms, .slots = 16});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 8});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  board_.run_for(10s);
+  const auto sound = std::exchange(server_->output, [](std::uint64_t) { return fail("broken"); });
+  board_.run_for(10s);
+  const Epoch away = epoch();
+  EXPECT_GT(speed_for(100s), 0.9);
+  EXPECT_EQ(epoch(), away);
+  server_->output = sound;
+  board_.run_for(8s);
+  EXPECT_GT(epoch(), away);
 }
 
 TEST_F(Paths, BrokenServersThatAllRelaysHearMoveNobody) {
@@ -610,8 +628,8 @@ TEST_F(Paths, RobotsKeepTheirPaceOnARadioThatTheyMostlyFill) {
   EXPECT_GT(speed_for(30s), 0.8);
 }
 
-// Three echoes in a row go missing by chance, before the robot knows how lossy its radio is.
-TEST_F(Paths, DISABLED_RandomLossOnTheRadioMovesNobody) {
+// Three echoes in a row go missing by chance.
+TEST_F(Paths, RandomLossOnTheRadioMovesNobody) {
   radio_.shape.loss = 0.1;
   start({.robots = 16, .frame_bytes = 500, .slots = 32});
   const auto epochs = [&] {
@@ -625,8 +643,8 @@ TEST_F(Paths, DISABLED_RandomLossOnTheRadioMovesNobody) {
   EXPECT_EQ(epochs(), before);
 }
 
-// Heartbeats wait behind the robot's own frame, so its relay seems dead.
-TEST_F(Paths, DISABLED_ASlowRadioWithFairQueuesMovesNobody) {
+// Heartbeats wait behind the robot's own frame, so only receipts show that its relay lives.
+TEST_F(Paths, ASlowRadioWithFairQueuesMovesNobody) {
   start({.model = 250ms, .expiry = 1000ms});
   const Epoch before = epoch();
   radio_.shape = {.mbit_s = 0.25, .order = kByTurns};
@@ -676,8 +694,8 @@ TEST_F(Paths, ABusyLinkToAServerKeepsItsRateWhenItsPathGrowsLonger) {
   EXPECT_GT(speed_for(10s), 0.9);
 }
 
-// A robot whose calls are too late tries the idle standby, and the rest may follow it.
-TEST_F(Paths, DISABLED_AFleetThatFillsEachRelaysPathToTheServerDoesNotMoveBackAndForth) {
+// The idle standby's path seems the better, until the robots get there.
+TEST_F(Paths, AFleetThatFillsEachRelaysPathToTheServerDoesNotMoveBackAndForth) {
   to_server_.shape = {.mbit_s = 2, .queue = 1000, .order = kByTurns};
   start({.robots = 16, .frame_bytes = 30'000, .expiry = 1000ms, .slots = 32});
   std::vector<int> before;

@@ -47,10 +47,17 @@ TEST(Resource, GivesUpHoldingBackWhereThatShortensNoDelay) {
   }
 }
 
+TEST(Resource, GrowsFarPastItsForecastOnlyIfFramesAreQuickerThanThat) {
+  Resource cell(10);
+  Instant now{1h};
+  EXPECT_NEAR(cross(cell, now, 100, 1000).first, 12, 1);
+  EXPECT_NEAR(cross(cell, now, 100, 1000, -0.03).first, 100, 1);
+}
+
 TEST(Calendar, PutsAFrameOffOnlyIfItWouldQueueForLong) {
   Calendar calendar;
   const auto place = [&](int robot) {
-    return calendar.place(0, {static_cast<LinkId>(robot), 1, 0.03}, 0.1);
+    return calendar.place(0, {static_cast<LinkId>(robot), 1, 0.03}, 0.1, 0.4);
   };
   EXPECT_EQ(place(1), 1);
   EXPECT_EQ(place(2), 1);

@@ -288,6 +288,30 @@ TEST_F(RobotTest, LeavesADeadRelayPromptlyAfterUnevenEchoes) {
   EXPECT_TRUE(fails_over_within(400ms));
 }
 
+TEST_F(RobotTest, NamesTheCellOfTheInterfaceThatItsFramesTake) {
+  struct TwoRadios : wire::Network {
+    LinkId dial(const std::string& /*address*/) override { return {}; }
+    void close(LinkId /*link*/) override {}
+    void send(LinkId /*link*/, std::string_view /*bytes*/) override {}
+    [[nodiscard]] wire::InterfaceUse interface_use(LinkId /*link*/) const override { return use; }
+
+    wire::InterfaceUse use;
+  } network;
+  const RelayLink relay{wire::Channel(network, LinkId{1}), "east", 0, Race()};
+  drive_for(*primary_, 300ms);
+  Reporter reporter(board_.now(), robot_.pilot());
+  wire::Radio wifi;
+  wifi.set_cell("dock");
+  reporter.set_radio(wifi);
+  for (const char* cell : {"dock", "interface 2"}) {
+    wire::Profile profile;
+    reporter.fill_profile(relay, profile);
+    EXPECT_EQ(profile.radio().cell(), cell);
+    EXPECT_EQ(reporter.has_changed_radio(relay), network.use.frames == 1);
+    network.use.frames = 1;
+  }
+}
+
 TEST_F(RobotTest, LeavesARelayThatHasClosed) {
   primary_->welcome = wire::CLOSED;
   ASSERT_TRUE(fails_over_within(300ms));

@@ -181,6 +181,14 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   if (config.wifi.empty() || config.wifi.size() >= IFNAMSIZ) {
     root.refuse("wifi", R"(must be "auto", "off" or an interface's name, like "wlan0")");
   }
+  if (!config.interfaces.empty() && config.wifi != "off") {
+    const std::string& first = config.interfaces.front();
+    if (config.wifi != "auto" && config.wifi != first) {
+      root.refuse("wifi",
+                  fmt::format(R"(must be the first of `interfaces`, "{}"; leave it out)", first));
+    }
+    config.wifi = first;
+  }
   options.declared = read_declared(root, options.cameras);
   config.require_real_time = root.boolean("require_real_time", !options.declared.pretend_hardware);
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),

@@ -517,8 +517,8 @@ void SecureNetwork::close(LinkId link) { links_->bundles().close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) {
   links_->bundles().send(link, bytes);
 }
-std::size_t SecureNetwork::frame_interface(LinkId link) const {
-  return links_->bundles().frame_interface(link);
+wire::InterfaceUse SecureNetwork::interface_use(LinkId link) const {
+  return links_->bundles().interface_use(link);
 }
 bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
 bool SecureNetwork::is_cleared(LinkId link) const { return links_->is_cleared(link); }

@@ -94,7 +94,7 @@ class SecureNetwork final : public wire::Network {
   void count_incomplete() override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
-  [[nodiscard]] std::size_t frame_interface(LinkId link) const override;
+  [[nodiscard]] wire::InterfaceUse interface_use(LinkId link) const override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;
   [[nodiscard]] bool is_cleared(LinkId link) const override;
 

@@ -55,8 +55,8 @@ class Port final : public wire::Network, private wire::Sessions {
   LinkId dial(const std::string& address) override { return bundles_->dial({}, address); }
   void close(LinkId link) override { bundles_->close(link); }
   void send(LinkId link, std::string_view bytes) override { bundles_->send(link, bytes); }
-  [[nodiscard]] std::size_t frame_interface(LinkId link) const override {
-    return bundles_->frame_interface(link);
+  [[nodiscard]] wire::InterfaceUse interface_use(LinkId link) const override {
+    return bundles_->interface_use(link);
   }
 
   [[nodiscard]] Processor& processor() { return processor_; }

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "relay/scheduler/trials.h"
 #include "wire/stamp.h"
 
 namespace leash::relay {
@@ -11,6 +12,7 @@ namespace {
 
 // A robot that says so again within this time has only the one doubt.
 constexpr Duration kDoubtLasts = 300ms;
+constexpr Duration kBetweenSamples = 100ms;
 
 }  // namespace
 
@@ -34,7 +36,8 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
   parts_.marshal.on_frame(robot, message.frame());
   parts_.counts.add(Event::kFrameReceived);
   if (robot.on_frame(now, *message.mutable_frame())) {
-    parts_.scheduler.on_frame(now, robot, parts_.overload.is_late(now));
+    robot.attached() ? parts_.scheduler.on_frame(now, robot, parts_.overload.is_late(now))
+                     : probe(now, robot, parts_.pool, parts_.counts);
   } else {
     parts_.counts.add(Event::kFrameRefused);
     if (robot.has_news()) echo(robot, true);
@@ -89,6 +92,12 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
   echo.set_servers(static_cast<std::uint32_t>(parts_.pool.digest()) | 1);
   echo.set_broken(parts_.pool.health.broken());
+  // A standby makes no calls, so it would never see its servers mend.
+  const bool shunned = echo.broken() || robot.cause == wire::TOO_LATE;
+  if (shunned && !robot.attached() && robot.heard() - kBetweenSamples >= sample_asked_) {
+    echo.set_wants_sample(true);
+    sample_asked_ = robot.heard();
+  }
   if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
   echo.set_throttle_ms(parts_.overload.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));

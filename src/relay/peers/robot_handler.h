@@ -23,6 +23,7 @@ class RobotHandler {
 
   Parts& parts_;
   Watch watch_;
+  Instant sample_asked_ = Instant::min();
   bool was_open_ = false;
 };
 

@@ -82,7 +82,10 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   if (server.is_shadow())
     return parts_.shadows.on_offer(server, cleared ? offer.shadow_slots() : 0);
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
-  parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
+  // A long queue takes each burst whole, so that nothing backs up here.
+  const bool slow = Duration(offer.intake().spread_us()) > wire::SendWindow::kLongQueue;
+  parts_.supply.on_offer(Duration(offer.detour_us()),
+                         server.courier.backed_up() || (slow && !server.jobs().empty()));
   if (cleared && server.serving(now))
     parts_.fitness.on_server_heard(now, parts_.pool.lenders(), parts_.overload.throttle());
   while (const std::optional<Job> job = server.next_overdue(now)) {

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "relay/scheduler/frames.h"
+#include "wire/parity.h"
 
 namespace leash::relay {
 namespace {
@@ -34,6 +35,12 @@ constexpr double kCallsInFarShare = 100;
 constexpr double kClocksDrift = 5e-4;
 // A frame takes so many times its forecast, since other devices have their part of the air.
 constexpr double kRealAir = 1.3;
+constexpr double kFramesInAJam = 3;  // That one waits for, at least.
+// Frames that meet collide and hold each other up, so a later frame is mostly the lesser harm. It
+// is less so for a robot that takes much of its cell, and calls too often to regain its speed.
+constexpr double kLaterCostsS = 3;
+constexpr double kLeastLaterCosts = 0.1;
+constexpr double kMostLaterCosts = 0.6;
 // Of a full cell, for robots that have no turn.
 constexpr double kTrialAir = 0.06;
 // A relay takes no greeting of over 2,048 bytes, so each names only the next few cells.
@@ -46,6 +53,7 @@ constexpr Duration kWantLasts = 5s;
 constexpr double kKeptFromDenserStrides = 0.55;
 constexpr double kWorthOpens = 1;
 constexpr double kLeastKept = 0.1;
+constexpr double kMostKeptOfKnownRate = 0.15;  // There the calendar keeps frames apart.
 // With less of a cell left, a frame that is overdue is more likely queued than lost.
 constexpr double kLeftForRetries = 0.3;
 // Of what a link of unknown rate can carry, about this share is booked.
@@ -54,6 +62,12 @@ constexpr double kLeastShare = 0.02;
 constexpr double kSweepsInLacking = 30;
 
 double mbit_of(const RobotLink& robot) { return 8e-6 * robot.frame_bytes(); }
+
+double bytes_with_parity(const RobotLink& robot) {
+  const auto pieces = static_cast<std::size_t>(robot.frame_bytes()) / wire::kMaxDatagramBytes;
+  const std::size_t parity = wire::parity_needed(pieces, robot.channel.inbound_loss());
+  return robot.frame_bytes() + static_cast<double>(parity * wire::kMaxDatagramBytes);
+}
 
 double seconds_at(Instant now) { return to_seconds(now.time_since_epoch()); }
 
@@ -70,6 +84,15 @@ void forget_asked(Instant now, RobotLink& robot) {
   robot.air.asked.reset();
 }
 
+// A full cell has no air for each robot to show that it is no longer late.
+void excuse_jam(RobotLink& robot) {
+  const RadioCell& cell = *robot.air.cell;
+  if (!cell.air.has_forecast() || cell.air.jammed() || robot.held.arrived > cell.jammed) return;
+  if (!robot.timing.seems_held_up(kFramesInAJam * robot.air.frame_s + kMostBearableS)) return;
+  robot.timing.forget_lag();
+  robot.prospect.generation = 0;
+}
+
 bool take_trial(double now_s, RadioCell& cell, double frame_s) {
   if (now_s < cell.next_trial_s) return false;
   const Resource& air = cell.air;
@@ -82,6 +105,12 @@ bool take_trial(double now_s, RadioCell& cell, double frame_s) {
 
 double sparest_calls(const RobotLink& robot) {
   return 1 / robot.prospect.options.front().sparest().period_s;
+}
+
+double later_costs(const RobotLink& robot) {
+  const double calls = robot.servable() ? sparest_calls(robot) : 0;
+  return std::clamp(kLaterCostsS * robot.air.frame_s * calls * calls, kLeastLaterCosts,
+                    kMostLaterCosts);
 }
 
 void book_calls(const RobotLink& robot, double calls_each_s) {
@@ -154,7 +183,7 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
     air.cell = cell;
   }
   const double rate = radio.kbit_s() > 0 ? 1e3 * radio.kbit_s() : kUsualBitsEachS;
-  air.frame_s = kAirOverhead * 8 * robot.frame_bytes() / rate +
+  air.frame_s = kAirOverhead * 8 * bytes_with_parity(robot) / rate +
                 (named ? kPacketsWithAFrame * kSmallPacketS : 0);
 }
 
@@ -195,6 +224,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
                         cell->wanted_elsewhere.empty());
     cell->air.correct(now);
+    if (cell->air.jammed()) cell->jammed = now;
     cell->heartbeats = 0;
   }
   std::unordered_map<const RadioCell*, std::vector<Want>> wants;
@@ -204,6 +234,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     RadioCell& cell = *air.cell;
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
     if (robot.wanting(now)) ++cell.robots_wanting;
+    excuse_jam(robot);
     air.duty = 1;
     air.calls_each_s = INFINITY;
     air.rationed = false;
@@ -326,7 +357,8 @@ void Airtime::allow_strides(std::span<RobotLink* const> robots) {
       const double kept = std::clamp(kKeptFromDenserStrides - kWorthOpens * worth, kLeastKept, 1.0);
       const auto lacks = [&](const Crossing& crossing) {
         const Resource& resource = *crossing.resource;
-        return resource.full() || resource.left() < more * crossing.cost + kept * resource.room();
+        const double share = resource.has_forecast() ? std::min(kept, kMostKeptOfKnownRate) : kept;
+        return resource.full() || resource.left() < more * crossing.cost + share * resource.room();
       };
       if (std::ranges::any_of(crossings_of(*robot), lacks)) return true;
       book_calls(*robot, more);
@@ -372,7 +404,7 @@ void Airtime::stagger(Instant now, RobotLink& robot) {
   const Calendar::Entry first{robot.channel.link(),
                               *from_s + std::max(0.0, missed) * period_s + to_queue_s,
                               stretch * air.frame_s};
-  const double at_s = cell.calendar.place(now_s, first, period_s);
+  const double at_s = cell.calendar.place(now_s, first, period_s, later_costs(robot));
   air.asked = {*std::exchange(from_s, at_s - to_queue_s), at_s - to_queue_s};
 }
 

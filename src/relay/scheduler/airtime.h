@@ -43,6 +43,7 @@ struct RadioCell {
   Calendar calendar;
   double next_trial_s = -HUGE_VAL;
   // As of the last sweep.
+  Instant jammed = Instant::min();  // When it last was.
   int robots_wanting = 0;
   double heartbeats = 0;  // Their air.
   double wanted = 0;      // The air that they would use, with the slots that they could have.

@@ -7,17 +7,15 @@
 namespace leash::relay {
 namespace {
 
-// What it costs to send a later frame, as a share of the same time in a queue.
-constexpr double kLaterCosts = 0.4;
 constexpr int kMostFramesPutOff = 16;
 
 }  // namespace
 
-double Calendar::place(double now_s, Entry entry, double period_s) {
+double Calendar::place(double now_s, Entry entry, double period_s, double later_costs) {
   double least_s = INFINITY;
   Entry tried = entry;
   for (int later = 0; later <= kMostFramesPutOff; ++later, tried.at_s += period_s) {
-    const double put_off_s = kLaterCosts * later * period_s;
+    const double put_off_s = later_costs * later * period_s;
     if (put_off_s >= least_s) break;
     const double cost_s = put_off_s + delay_s(now_s, tried);
     if (cost_s < least_s) std::tie(entry, least_s) = std::pair(tried, cost_s);

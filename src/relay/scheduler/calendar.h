@@ -20,7 +20,8 @@ class Calendar {
   static constexpr double kLostAfterS = 0.25;
 
   // Enters that frame, or a later one of its camera if that is better for all. Returns its time.
-  double place(double now_s, Entry entry, double period_s);
+  // `later_costs` is the harm of a later frame, as a share of that of the same time in a queue.
+  double place(double now_s, Entry entry, double period_s, double later_costs);
   // Also drops the frames that are lost.
   void remove(double now_s, LinkId robot);
 

@@ -27,6 +27,14 @@ constexpr double kGainEachS = 0.12;
 // While frames hardly queue, it grows by this much too. A limit that was learnt may be of a dip.
 constexpr double kQuickGainEachS = 0.3;
 constexpr double kQuickGainOfLearntEachS = 1.5;
+// Staggered frames hardly queue until they jam, which costs seconds. So a forecast grows by only
+// this much at that pace. Its ceiling then creeps up, and each jam lowers it.
+constexpr double kFirstCeiling = 1.16;
+constexpr double kLowestCeiling = 0.6;
+constexpr double kCeilingGainEachS = 0.002;
+constexpr double kCeilingAfterJam = 0.95;
+// The forecast is plainly too low if frames are quicker than it by this share of the bearable.
+constexpr double kQuickerBy = 0.5;
 // A jam is a queue of so many times the bearable. What crosses in one is all that can, and this
 // share of that is booked, so that the queue drains.
 constexpr double kJam = 2;
@@ -49,6 +57,9 @@ constexpr double kMostLeisure = 8;
 constexpr double kLeisurelyLoad = 0.4;
 
 }  // namespace
+
+Resource::Resource(double forecast)
+    : forecast_(forecast), capacity_(forecast), ceiling_(kFirstCeiling * forecast) {}
 
 void Resource::reset(double standing) {
   standing_ = standing;
@@ -101,14 +112,23 @@ void Resource::correct(Instant now) {
     const auto middle = queues_s_.begin() + (std::ssize(queues_s_) - 1) / 2;
     std::ranges::nth_element(queues_s_, middle);
     floor_s_ = std::clamp(*middle, 0.0, floor_s_);
-    judge(used, std::max(0.0, *middle - floor_s_), bearable_s_ / static_cast<double>(frames),
-          step_s);
+    const double bearable_s = bearable_s_ / static_cast<double>(frames);
+    judge(used, std::max(0.0, *middle - floor_s_), bearable_s, step_s);
+    move_ceiling(*middle < -kQuickerBy * bearable_s, step_s);
   } else {
     slow_ = jams_ = 0;
   }
   queues_s_.clear();
   carried_ = bearable_s_ = 0;
   lacked_ = false;
+}
+
+void Resource::move_ceiling(bool quicker_than_forecast, double span_s) {
+  if (jams_ == 2) ceiling_ = std::max(kCeilingAfterJam * ceiling_, kLowestCeiling * forecast_);
+  if (capacity_ <= ceiling_) return;
+  if (!quicker_than_forecast)
+    capacity_ = std::min(capacity_, ceiling_ * (1 + span_s * kCeilingGainEachS));
+  ceiling_ = capacity_;
 }
 
 void Resource::judge(double used, double queued_s, double bearable_s, double span_s) {
@@ -126,9 +146,8 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     jam_used_ = 0;
     const double ease = 1 - strain;
     if (lacked_) {
-      const double quick = forecast_ < INFINITY && capacity_ < 2 * forecast_
-                               ? kQuickGainEachS
-                               : kQuickGainOfLearntEachS;
+      const double quick =
+          has_forecast() && capacity_ < 2 * forecast_ ? kQuickGainEachS : kQuickGainOfLearntEachS;
       capacity_ *= 1 + span_s * (kGainEachS * ease + quick * std::pow(ease, 8));
     } else if (capacity_ < forecast_) {
       capacity_ = std::min(forecast_, capacity_ * (1 + span_s * kGainEachS * ease));

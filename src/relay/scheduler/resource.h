@@ -14,7 +14,7 @@ namespace leash::relay {
 
 class Resource {
  public:
-  explicit Resource(double forecast = INFINITY) : forecast_(forecast), capacity_(forecast) {}
+  explicit Resource(double forecast = INFINITY);
 
   // This relay's part of it.
   void set_share(double share) { share_ = share; }
@@ -32,10 +32,12 @@ class Resource {
   }
 
   void on_carried(double cost);
-  // Something has crossed that could bear to queue for `bearable_s`.
+  // Something has crossed that could bear to queue for `bearable_s`. `queued_s` is negative if it
+  // took less time than its cost foretold.
   void on_delay(double queued_s, double bearable_s);
   void correct(Instant now);
 
+  [[nodiscard]] bool has_forecast() const { return forecast_ < INFINITY; }
   [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
   [[nodiscard]] double capacity() const { return capacity_; }
   // For this relay's turns, and what they have left of it.
@@ -47,10 +49,12 @@ class Resource {
   [[nodiscard]] bool jammed() const { return jams_ > 0; }
 
  private:
+  void move_ceiling(bool quicker_than_forecast, double span_s);
   void judge(double used, double queued_s, double bearable_s, double span_s);
 
   double forecast_;
   double capacity_;
+  double ceiling_;  // That the capacity grows to.
   double share_ = 1;
   bool alone_ = false;
   double standing_ = 0;

@@ -106,8 +106,10 @@ def test_an_interface_may_come_late_and_be_made_anew(make_site):
     vehicle = Vehicle(make_site, interfaces=["cell"])
     robot = vehicle.robot()
     assert wait_for(lambda: "by wifi" in robot.said(), 30)
+    assert wait_for(lambda: "radio_down" in vehicle.site.status("--json").stdout, 30)
     vehicle.plug("wifi")
     assert wait_for(lambda: carries_frames("wifi"), 30)
+    assert wait_for(lambda: "radio_down" not in vehicle.site.status("--json").stdout, 30)
     run("ip", "link", "delete", "wifi")
     robot.drives(1)
     vehicle.plug("wifi")
@@ -144,7 +146,8 @@ def test_both_sessions_take_a_new_key_and_end_with_its_revocation(make_site):
 
 
 @pytest.mark.parametrize("names, mend", [('["wlan0", "wlan0"]', "remove one"),
-                                         ('["10.0.0.7"]', "ip link"), ('["a, b"]', "ip link")])
+                                         ('["10.0.0.7"]', "ip link"), ('["a, b"]', "ip link"),
+                                         ('["a", "b"]\nwifi = "b"', "leave it out")])
 def test_a_wrong_list_of_interfaces_is_refused(site, names, mend):
     robot = site.robot(top=f"interfaces = {names}")
     assert robot.process.wait(30) != 0
