@@ -106,7 +106,7 @@ TEST(Keeper, NoLeaseRunsOutOverASpeedLimitOrIntoAnEase) {
 class Gap : public testing::Test {
  protected:
   static constexpr Senses kRenews{.takes_renewals = true};
-  static constexpr Velocity kTop{300'000, 600'000};
+  static constexpr Velocity kTop{300'000, 450'000};
 
   explicit Gap(const Limits& limits = kOnKeeper) : limits_(limits), guard_(limits, kGrid) {
     tick({.base_at_rest = true});

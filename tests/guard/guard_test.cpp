@@ -11,7 +11,7 @@ namespace {
 constexpr Senses kAtRest{.base_at_rest = true};
 constexpr Senses kMoving{};
 constexpr Senses kStopPressed{.local_stop = true};
-constexpr Velocity kFirstStep{30'000, 60'000};
+constexpr Velocity kFirstStep{30'000, 45'000};
 
 // All that one tick is given.
 struct Inputs {
@@ -957,6 +957,7 @@ class QuickTimeoutBaseTest : public GuardTest {
 };
 
 TEST_F(QuickTimeoutBaseTest, AWholeStepFollowsALostCommandThatAddedMore) {
+  steps_ = Steps({1'000'000, 0});
   tick(kAtRest);
   give(schedule(10, 0, 100ms));
   tick();
@@ -1236,9 +1237,8 @@ TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
 
 TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
   begin_to_ease();
-  const Velocity eased = command().velocity;
   give(schedule(11));
-  EXPECT_EQ(command().velocity, (Velocity{949'999, eased.angular_urad_s + 60'000}));
+  EXPECT_EQ(command().velocity, (Velocity{949'999, 1'424'998}));
 }
 
 TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {

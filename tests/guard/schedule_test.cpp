@@ -27,12 +27,11 @@ TEST(TickGrid, RoundsDownOnBothSidesOfItsOrigin) {
 TEST(Schedule, RampsUpThenBrakesToRest) {
   const Schedule schedule = from_tick(20).value();
   EXPECT_EQ(schedule.brake_tick, 25);
-  EXPECT_EQ(schedule.at(20), (Velocity{30'000, 60'000}));
-  EXPECT_EQ(schedule.at(24), (Velocity{150'000, 300'000}));
-  EXPECT_EQ(schedule.at(25), (Velocity{70'000, 180'000}));
-  EXPECT_EQ(schedule.at(26), (Velocity{0, 60'000}));
-  EXPECT_EQ(schedule.rest_tick, 27);
-  EXPECT_EQ(schedule.at(27), Velocity{});
+  EXPECT_EQ(schedule.at(20), (Velocity{30'000, 45'000}));
+  EXPECT_EQ(schedule.at(24), (Velocity{150'000, 225'000}));
+  EXPECT_EQ(schedule.at(25), (Velocity{70'000, 105'000}));
+  EXPECT_EQ(schedule.rest_tick, 26);
+  EXPECT_EQ(schedule.at(26), Velocity{});
   EXPECT_EQ(schedule.at(10'000), Velocity{});
 }
 
@@ -68,8 +67,8 @@ TEST(Blend, TheTickInWhichALeaseExpiresBrakesOnlyFromThen) {
   const Schedule schedule = from_tick(20, {}, kGrid.origin + 15ms).value();
   EXPECT_EQ(schedule.blend, 15ms);
   EXPECT_EQ(schedule.brake_tick, 25);
-  EXPECT_EQ(schedule.at(25), (Velocity{130'000, 270'000}));
-  EXPECT_EQ(schedule.at(26), (Velocity{50'000, 150'000}));
+  EXPECT_EQ(schedule.at(25), (Velocity{130'000, 195'000}));
+  EXPECT_EQ(schedule.at(26), (Velocity{50'000, 75'000}));
   EXPECT_EQ(from_tick(20, {}, kGrid.origin + 15ms, Steps({-1'000'000, 0})).value().at(25),
             (Velocity{-130'000, 0}));
 }
@@ -100,9 +99,9 @@ TEST(Schedule, SlackSlowsEachRiseAndNoBrake) {
   const Schedule schedule =
       make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, 20, {}, {}, {.slack = 5ms}).value();
   EXPECT_EQ(schedule.margins.slack, 5ms);
-  EXPECT_EQ(schedule.at(20), (Velocity{22'500, 45'000}));
-  EXPECT_EQ(schedule.at(24), (Velocity{112'500, 225'000}));
-  EXPECT_EQ(schedule.at(25), (Velocity{32'500, 105'000}));
+  EXPECT_EQ(schedule.at(20), (Velocity{22'500, 33'750}));
+  EXPECT_EQ(schedule.at(24), (Velocity{112'500, 168'750}));
+  EXPECT_EQ(schedule.at(25), (Velocity{32'500, 48'750}));
 }
 
 TEST(Schedule, ItsFirstCommandSuitsABaseThatHasLapsedAndOneThatHasNot) {
@@ -110,7 +109,7 @@ TEST(Schedule, ItsFirstCommandSuitsABaseThatHasLapsedAndOneThatHasNot) {
     return make_schedule({}, kGrid, steps.plan(1), kGrid.origin, 20, kFlatOut, {}, {.lapse = 10ms})
         .value();
   };
-  EXPECT_EQ(from_flat_out(kAhead).at(20), (Velocity{990'000, 1'500'000}));
+  EXPECT_EQ(from_flat_out(kAhead).at(20), (Velocity{990'000, 1'485'000}));
   EXPECT_EQ(from_flat_out(kAhead).at(21), kFlatOut);
   EXPECT_EQ(from_flat_out(Steps({})).at(20), (Velocity{920'000, 1'380'000}));
 }

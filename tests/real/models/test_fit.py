@@ -79,7 +79,7 @@ def radii(robot):
 
 def test_no_start_or_stop_bends_the_path(site):
     site.server(Kserve(slow(0.15, steady(0.6, 0.6))).url, slots=4)
-    robot = site.robot(limits="min_turn_radius_m = 0.7").drives()
+    robot = site.robot().drives()
     for _ in range(10):
         time.sleep(1.2)
         robot.do("robot.set_hold(True)")
