@@ -1,7 +1,7 @@
 // What an adapter adds to a call: the time from a server's handing over a frame until it has the
 // answer of a model that takes no time. That includes the model's end of the protocol.
 //
-// With OPENPI_URL set, that model takes the place of the built-in one. See instant_model.py.
+// With MODEL_URL set, that model takes the place of the built-in openpi. See instant_model.py.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
@@ -53,7 +53,7 @@ void call(benchmark::State& state) {
     return reply;
   };
   const auto model = lab::Listener::open(0, lab::session_for(protocol, {"1", answer})).value();
-  const char* url = protocol == Protocol::kOpenpi ? secure_getenv("OPENPI_URL") : nullptr;
+  const char* url = protocol == Protocol::kOpenpi ? secure_getenv("MODEL_URL") : nullptr;
   Config config{
       .url = parse_url(url != nullptr ? url : lab::served_url(protocol, model->port())).value()};
   config.image.pixels = static_cast<Pixels>(state.range(1));
@@ -80,17 +80,18 @@ void call(benchmark::State& state) {
   std::ranges::sort(times);
   state.counters["p50_ms"] = 1000 * to_seconds(times[times.size() / 2]);
   state.counters["p99_ms"] = 1000 * to_seconds(times[times.size() * 99 / 100]);
-  constexpr std::array kPixels{"jpeg", "uint8", "float32"};
-  state.SetLabel(fmt::format("{} {} from {} of {}x{}, {} kB",
-                             state.range(0) == 0 ? "openpi" : "kserve", kPixels.at(state.range(1)),
-                             rows.size(), width, height, observation.images(0).size() / 1024));
+  constexpr std::array kPixels{"jpeg", "uint8", "float32", "float16"};
+  constexpr std::array kProtocols{"openpi", "kserve", "groot"};
+  state.SetLabel(fmt::format(
+      "{} {} from {} of {}x{}, {} kB", kProtocols.at(static_cast<std::size_t>(config.url.protocol)),
+      kPixels.at(state.range(1)), rows.size(), width, height, observation.images(0).size() / 1024));
 }
 
 BENCHMARK(call)
     ->ArgsProduct({{0, 1}, {0, 1, 2}, {224, 360, 1080}, {1}})
     ->ArgsProduct({{0, 1}, {1}, {224, 1080}, {8}})
-    ->ArgsProduct({{0, 1}, {2}, {224}, {8, 32}})
-    ->Iterations(500)
+    ->ArgsProduct({{0, 1}, {2, 3}, {224}, {8, 32}})
+    ->Iterations(200)
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace

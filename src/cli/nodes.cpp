@@ -88,9 +88,30 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   return Exit::kWell;
 }
 
-Result<Exit> check_model(const host::ServerConfig& config) {
-  fmt::print("{}\n", TRY(models::check(config.model)));
-  return Exit::kWell;
+void add_server_command(CLI::App& app) {
+  const auto replay = std::make_shared<ReplayFlags>();
+  const auto serve = [replay](const host::ServerConfig& config) {
+    return replay->folders.empty() ? run_server(config) : run_replay(config.model, *replay);
+  };
+  const auto preview = std::make_shared<models::Preview>();
+  const auto check = [=](const host::ServerConfig& config) -> Result<Exit> {
+    fmt::print("{}\n", TRY(models::check(config.model, *preview)));
+    return Exit::kWell;
+  };
+  CLI::App& server = add_node_command(
+      app, "server", "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
+      host::read_server_config, serve, check,
+      "Make one call to the model, explain any mismatch, and exit");
+  server.add_option("--image", preview->image, "Show the model's inputs and plan for this JPEG")
+      ->needs("--check");
+  server.add_option("--prompt", preview->prompt, "The instruction for that")->needs("--image");
+  server.add_option("--state", preview->state, "The robot's state, as in 0,0,1.57")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs("--image");
+  server.add_option("--save", preview->save, "Write those inputs into this folder")
+      ->needs("--image");
+  replay->add_to(server);
 }
 
 Result<Exit> serve_archive(io::Loop& loop, archive::Service& service,
@@ -165,15 +186,7 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
 void add_nodes(CLI::App& app) {
   add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
                    host::read_relay_config, run_relay, show_relay);
-  const auto replay = std::make_shared<ReplayFlags>();
-  const auto serve = [replay](const host::ServerConfig& config) {
-    return replay->folders.empty() ? run_server(config) : run_replay(config.model, *replay);
-  };
-  CLI::App& server = add_node_command(
-      app, "server", "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
-      host::read_server_config, serve, check_model,
-      "Make one call to the model, explain any mismatch, and exit");
-  replay->add_to(server);
+  add_server_command(app);
   add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
                    archive::read_service_config, run_archive, show_archive);
 }

@@ -55,7 +55,7 @@ Tensors Caller::join(std::span<const Tensors* const> rows, bool with_id) const {
 }
 
 bool Caller::has_ids() const {
-  return config_.url.protocol == Protocol::kKserve || echoes_.contains(config_.echo.name);
+  return config_.url.has_ids() || echoes_.contains(config_.echo.name);
 }
 
 Result<Reply> Caller::ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget) {
@@ -130,9 +130,9 @@ It answers a call that has no {}. If that input is what it cannot take, add "req
                 complaint, quote_name(echo.name));
   }
   // An id that is wrong, or is lacking though the config names it, has its own complaint below.
-  reply.names_request = config_.url.protocol == Protocol::kKserve ||
-                        (offers_id && !is_refused && reply.outputs &&
-                         (echo.required || find_tensor(*reply.outputs, echo.name)));
+  reply.names_request =
+      config_.url.has_ids() || (offers_id && !is_refused && reply.outputs &&
+                                (echo.required || find_tensor(*reply.outputs, echo.name)));
   wire::ModelOutput output = TRY(read_output(config_, reply));
 
   Tensors& outputs = *reply.outputs;

@@ -78,8 +78,10 @@ inline std::string excerpt(std::string_view text) {
 // `config` must outlive the Client, which connects when it is first used.
 std::unique_ptr<Client> openpi_client(const Config& config, const std::stop_token& stop);
 std::unique_ptr<Client> kserve_client(const Config& config, const std::stop_token& stop);
+std::unique_ptr<Client> groot_client(const Config& config, const std::stop_token& stop);
 
 inline std::unique_ptr<Client> make_client(const Config& config, const std::stop_token& stop) {
+  if (config.url.protocol == Protocol::kGroot) return groot_client(config, stop);
   return (config.url.protocol == Protocol::kOpenpi ? openpi_client : kserve_client)(config, stop);
 }
 

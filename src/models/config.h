@@ -18,11 +18,12 @@
 
 namespace leash::models {
 
-enum class Pixels : std::uint8_t { kJpeg, kUint8, kFloat32 };
+enum class Pixels : std::uint8_t { kJpeg, kUint8, kFloat32, kFloat16, kBfloat16 };
 // T is frames. Without it, several frames lie side by side along C.
 enum class Layout : std::uint8_t { kHwc, kChw, kThwc, kTchw };
 // What to do when the camera's aspect ratio is not the model's.
 enum class Fit : std::uint8_t { kPad, kStretch };
+enum class Encoding : std::uint8_t { kBinary, kJson, kNpy };
 
 // An input with an empty name is left out.
 struct ImageInput {
@@ -33,7 +34,7 @@ struct ImageInput {
   int height = 224;
   Fit fit = Fit::kPad;
   Layout layout = Layout::kHwc;
-  // A float32 pixel is (value / 255 - mean) / deviation, for red, green and blue.
+  // A float pixel is (value / 255 - mean) / deviation, for red, green and blue.
   std::array<float, 3> mean{0, 0, 0};
   std::array<float, 3> deviation{1, 1, 1};
   std::string camera;  // Empty: the main one, which alone has past frames.
@@ -60,7 +61,7 @@ struct InstructionInput {
   std::string warm_up = "go forward";
 };
 
-// The milliseconds in which an answer is still of use. Neither protocol can cancel a call, but a
+// The milliseconds in which an answer is still of use. No protocol can cancel a call, but a
 // model that is told this can give up by itself, which gained 4 to 6% with openpi. It is off by
 // default because a stock model does not know the input. Name it once the model keeps to it
 // (journal/model-adapters.md).
@@ -125,10 +126,10 @@ struct Config {
   Unnamed cannot_name;
   Duration timeout = 10s;
   Duration warm_up_timeout = 120s;
-  // Reaches a KServe server that lacks the binary extension. It is off by default because it cannot
-  // hold JPEGs and is slower, by an amount that was not measured. Turn it on when `--check` says so
-  // (journal/measuring-models.md).
-  bool json_tensors = false;
+  // kJson reaches a KServe server that lacks the binary extension, and kNpy an older GR00T. JSON is
+  // off by default because it cannot hold JPEGs and is slower, by an amount that was not measured.
+  // Change this when `--check` says so (journal/measuring-models.md, journal/groot.md).
+  Encoding tensors = Encoding::kBinary;
   // Inputs have a first dimension even if max_batch is 1. It gains no speed, and is off by default
   // because a stock openpi policy takes none. Turn it on for a model that needs that shape
   // (journal/model-adapters.md has the adapters' design, and no figure for this).
@@ -144,6 +145,7 @@ struct Config {
   StateInput state;
   std::vector<StateInput> states;
   Tensors constants;
+  Type floats = Type::kFloat32;  // Of the inputs that are floats, other than images and constants.
   EchoInput echo{.name = url.protocol == Protocol::kOpenpi ? "request_id" : ""};
   InstructionInput instruction;
   BudgetInput budget;

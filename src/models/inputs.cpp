@@ -37,16 +37,29 @@ Arrangement arrangement_of(const ImageInput& image) {
   return {{image.frames, kColours, height, width}, frame, 1, height * width};
 }
 
-// Lays decoded frames out as the model wants them, with convert(byte, colour) for each element.
+// The element for each byte of one colour.
 template <typename Element>
-Tensor arrange(const ImageInput& image, Type type, const std::vector<std::string>& frames,
-               auto convert) {
+std::array<Element, 256> levels_of(const ImageInput& image, Type type, std::size_t colour) {
+  std::array<Element, 256> levels{};
+  std::string bytes;
+  for (std::size_t byte = 0; byte < levels.size(); ++byte) {
+    const auto level = static_cast<float>(byte);
+    info(type).append(bytes, type == Type::kUint8
+                                 ? level
+                                 : (level / 255 - image.mean[colour]) / image.deviation[colour]);
+  }
+  std::memcpy(levels.data(), bytes.data(), sizeof levels);
+  return levels;
+}
+
+// Lays decoded frames out as the model wants them.
+template <typename Element>
+Tensor arrange(const ImageInput& image, Type type, const std::vector<std::string>& frames) {
   const std::size_t pixels = frames.front().size() / kColours;
   const Arrangement strides = arrangement_of(image);
   std::string numbers(frames.size() * pixels * kColours * sizeof(Element), '\0');
   for (std::size_t colour = 0; colour < kColours; ++colour) {
-    std::array<Element, 256> levels{};
-    for (std::size_t byte = 0; byte < levels.size(); ++byte) levels[byte] = convert(byte, colour);
+    const std::array<Element, 256> levels = levels_of<Element>(image, type, colour);
     for (std::size_t frame = 0; frame < frames.size(); ++frame) {
       const char* from = &frames[frame][colour];
       char* to = &numbers[(frame * strides.frame + colour * strides.colour) * sizeof(Element)];
@@ -70,15 +83,15 @@ Result<Tensor> image_tensor(const ImageInput& image, std::vector<std::string> fr
   if (image.pixels == Pixels::kJpeg) {
     return Tensor{image.name, Type::kBlob, {image.frames}, {}, std::move(frames)};
   }
-  if (image.pixels == Pixels::kFloat32) {
-    return arrange<float>(image, Type::kFloat32, frames, [&](std::size_t byte, std::size_t colour) {
-      return (static_cast<float>(byte) / 255 - image.mean[colour]) / image.deviation[colour];
-    });
+  if (image.pixels == Pixels::kFloat32) return arrange<float>(image, Type::kFloat32, frames);
+  if (image.pixels != Pixels::kUint8) {
+    return arrange<std::uint16_t>(
+        image, image.pixels == Pixels::kFloat16 ? Type::kFloat16 : Type::kBfloat16, frames);
   }
   if (image.frames == 1 && image.layout == Layout::kHwc) {
     return Tensor{image.name, Type::kUint8, arrangement_of(image).shape, std::move(frames.front())};
   }
-  return arrange<std::uint8_t>(image, Type::kUint8, frames, [](auto byte, auto) { return byte; });
+  return arrange<std::uint8_t>(image, Type::kUint8, frames);
 }
 
 Result<Tensor> camera_tensor(const ImageInput& image, const wire::Observation& observation) {
@@ -127,6 +140,19 @@ Result<Tensor> instruction_tensor(const InstructionInput& instruction,
   return Tensor{instruction.name, Type::kText, {1}, {}, {observation.instruction()}};
 }
 
+Tensor as_the_model_takes(const Config& config, Tensor tensor) {
+  const bool is_image = tensor.shape.size() >= 3;
+  if (tensor.type == Type::kFloat32 && config.floats != Type::kFloat32 && !is_image &&
+      std::ranges::count(config.constants, tensor.name, &Tensor::name) == 0) {
+    tensor = converted(tensor, config.floats);
+  }
+  // Each of GR00T's inputs runs over time. Only several frames and the committed steps do already.
+  if (config.url.protocol == Protocol::kGroot && tensor.shape.size() % 2 == 1) {
+    tensor.shape.insert(tensor.shape.begin(), 1);
+  }
+  return tensor;
+}
+
 }  // namespace
 
 Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation,
@@ -164,7 +190,7 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
   Tensors inputs;
   for (Result<Tensor>& tensor : made) {
     if (!tensor) return tl::unexpected(tensor.error());
-    inputs.push_back(std::move(*tensor));
+    inputs.push_back(as_the_model_takes(config, std::move(*tensor)));
   }
   return inputs;
 }

@@ -1,4 +1,4 @@
-// Real models, over openpi's websocket protocol or KServe v2.
+// Real models, over openpi's websocket protocol, KServe v2 or GR00T's ZeroMQ.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include "config/document.h"
 #include "io/loop.h"
 #include "models/config.h"
+#include "models/preview.h"
 #include "server/model.h"
 
 namespace leash::models {
@@ -19,6 +20,6 @@ Config read_config(config::Table model);
 std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop);
 
 // Calls the model, and tells what went in and came out, or what does not match.
-Result<std::string> check(const Config& config);
+Result<std::string> check(const Config& config, const Preview& wanted = {});
 
 }  // namespace leash::models

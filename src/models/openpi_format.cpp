@@ -8,6 +8,8 @@
 #include <msgpack.hpp>
 #include <optional>
 
+#include "models/npy.h"
+
 namespace leash::models::openpi {
 namespace {
 
@@ -40,23 +42,29 @@ void pack_strings(Packer& packer, Type type, std::span<const std::string> string
   }
 }
 
-// The keys are bin, not str: openpi looks them up as Python bytes.
-void pack_array(Packer& packer, const Tensor& tensor) {
+// Most keys are bin, not str: their readers look them up as Python bytes.
+void pack_array(Packer& packer, const Tensor& tensor, Arrays arrays) {
+  if (arrays == Arrays::kNpy) {
+    packer.pack_map(2).pack("__ndarray_class__").pack_true().pack("as_npy");
+    pack_bin(packer, npy::pack(tensor));
+    return;
+  }
+  const bool is_openpi = arrays == Arrays::kOpenpi;
   packer.pack_map(4);
-  pack_bin(packer, "__ndarray__").pack_true();
+  pack_bin(packer, is_openpi ? "__ndarray__" : "nd").pack_true();
   pack_bin(pack_bin(packer, "data"), tensor.numbers);
-  pack_bin(packer, "dtype").pack(info(tensor.type).numpy);
+  pack_bin(packer, is_openpi ? "dtype" : "type").pack(info(tensor.type).numpy);
   pack_bin(packer, "shape").pack(tensor.shape);
 }
 
 // Each name is what is left of the tensor's own at this depth.
-using Branch = std::vector<std::pair<std::string_view, const Tensor*>>;
+using Branch = std::vector<std::pair<std::string, const Tensor*>>;
 
-void pack_branch(Packer& packer, const Branch& branch) {
-  std::map<std::string_view, Branch> nested;
+void pack_branch(Packer& packer, const Branch& branch, Arrays arrays) {
+  std::map<std::string, Branch> nested;
   Branch leaves;
   for (const auto& [name, tensor] : branch) {
-    if (const std::size_t end = name.find(kNesting); end != std::string_view::npos) {
+    if (const std::size_t end = name.find(kNesting); end != std::string::npos) {
       nested[name.substr(0, end)].emplace_back(name.substr(end + 1), tensor);
     } else {
       leaves.emplace_back(name, tensor);
@@ -68,10 +76,10 @@ void pack_branch(Packer& packer, const Branch& branch) {
     if (tensor->holds_strings()) {
       pack_strings(packer, tensor->type, tensor->strings, tensor->shape);
     } else {
-      pack_array(packer, *tensor);
+      pack_array(packer, *tensor, arrays);
     }
   }
-  for (const auto& [name, inner] : nested) pack_branch(packer.pack(name), inner);
+  for (const auto& [name, inner] : nested) pack_branch(packer.pack(name), inner, arrays);
 }
 
 Map entries_of(const msgpack::object& map) {
@@ -109,17 +117,27 @@ std::optional<Tensor> read_strings(std::string_view dtype, Shape shape, std::str
   return tensor;
 }
 
+bool is_array(const Map& fields) {
+  return fields.contains("__ndarray__") || fields.contains("__ndarray_class__") ||
+         (fields.contains("nd") && fields.contains("type"));
+}
+
 std::optional<Tensor> read_array(Map fields) {
-  if (!fields.contains("__ndarray__")) return std::nullopt;
-  const auto dtype = fields["dtype"].as<std::string_view>();
+  if (!is_array(fields)) return std::nullopt;
+  if (fields.contains("__ndarray_class__")) {
+    Result<Tensor> tensor = npy::unpack(fields["as_npy"].as<std::string_view>());
+    return tensor ? std::optional(std::move(*tensor)) : std::nullopt;
+  }
+  const bool is_openpi = fields.contains("__ndarray__");
+  // msgpack-numpy describes objects and records by a list, and gives a lone number no shape.
+  if (!is_openpi && fields["type"].type == msgpack::type::ARRAY) return std::nullopt;
+  Shape shape = is_openpi || fields.contains("shape") ? fields["shape"].as<Shape>() : Shape();
+  const auto dtype = fields[is_openpi ? "dtype" : "type"].as<std::string_view>();
   const Result<Type> type = type_named(&TypeInfo::numpy, dtype);
   if (type == Type::kText || type == Type::kBlob) return std::nullopt;
-  if (!type) {
-    return read_strings(dtype, fields["shape"].as<Shape>(), fields["data"].as<std::string_view>());
-  }
-  return Tensor{.type = *type,
-                .shape = fields["shape"].as<Shape>(),
-                .numbers = fields["data"].as<std::string>()};
+  if (!type) return read_strings(dtype, std::move(shape), fields["data"].as<std::string_view>());
+  return Tensor{
+      .type = *type, .shape = std::move(shape), .numbers = fields["data"].as<std::string>()};
 }
 
 std::optional<Tensor> read_value(const msgpack::object& value);
@@ -187,7 +205,7 @@ void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors
     if (std::optional<Tensor> tensor = read_value(value)) {
       tensor->name = prefix + std::string(key);
       tensors.push_back(std::move(*tensor));
-    } else if (value.type == msgpack::type::MAP && !entries_of(value).contains("__ndarray__")) {
+    } else if (value.type == msgpack::type::MAP && !is_array(entries_of(value))) {
       read_branch(entries_of(value), prefix + std::string(key) + kNesting, tensors);
     } else if (value.type != msgpack::type::NIL) {
       tensors.push_back({.name = prefix + std::string(key), .type = Type::kBlob, .shape = {0}});
@@ -197,16 +215,20 @@ void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors
 
 }  // namespace
 
-std::string pack(const Tensors& tensors) {
+std::string pack(const Tensors& tensors) { return pack({}, "", tensors, Arrays::kOpenpi); }
+
+std::string pack(const Tensors& outer, const std::string& prefix, const Tensors& inner,
+                 Arrays arrays) {
   // Growing past a large image would copy it.
   std::size_t room = 8192;
-  for (const Tensor& tensor : tensors) room += tensor.numbers.size();
+  for (const Tensor& tensor : inner) room += tensor.numbers.size();
   Sink sink;
   sink.bytes.reserve(room);
   Packer packer(sink);
   Branch root;
-  for (const Tensor& tensor : tensors) root.emplace_back(tensor.name, &tensor);
-  pack_branch(packer, root);
+  for (const Tensor& tensor : outer) root.emplace_back(tensor.name, &tensor);
+  for (const Tensor& tensor : inner) root.emplace_back(prefix + tensor.name, &tensor);
+  pack_branch(packer, root, arrays);
   return std::move(sink.bytes);
 }
 
@@ -221,10 +243,13 @@ Result<Tensors> unpack(std::string_view message, std::string_view bare_name) try
   if (std::optional<Tensor> bare = read_value(*root); bare && !bare_name.empty()) {
     bare->name = bare_name;
     tensors.push_back(std::move(*bare));
-  } else if (root->type == msgpack::type::MAP) {
-    read_branch(entries_of(*root), "", tensors);
-  } else {
-    return fail("the message is not a msgpack map");
+    return tensors;
+  }
+  const bool is_pair = root->type == msgpack::type::ARRAY && root->via.array.size == 2;
+  for (const msgpack::object& map :
+       std::span(is_pair ? root->via.array.ptr : &*root, is_pair ? 2 : 1)) {
+    if (map.type != msgpack::type::MAP) return fail("the message is not a msgpack map");
+    read_branch(entries_of(map), "", tensors);
   }
   return tensors;
 } catch (const msgpack::unpack_error& error) {

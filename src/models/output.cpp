@@ -115,4 +115,20 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   return output;
 }
 
+Result<> could_drive(const Config& config, const wire::ModelOutput& output) {
+  const std::string& name = config.output.name;
+  const int steps = output.values_size() / 2;
+  if (steps == 0) return fail("{:?} has no steps", name);
+  if (steps > guard::kMaxPlanSteps) {
+    return fail(
+        "{:?} has {} steps, and relays drop a plan of over {}: have the model return only the "
+        "first",
+        name, steps, guard::kMaxPlanSteps);
+  }
+  if (!std::ranges::all_of(output.values(), [](float value) { return std::isfinite(value); })) {
+    return fail("{:?} holds NaN or infinity, and relays drop such a plan", name);
+  }
+  return {};
+}
+
 }  // namespace leash::models

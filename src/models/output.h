@@ -9,4 +9,7 @@ namespace leash::models {
 Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row = 0,
                                       std::size_t rows = 1);
 
+// Fails for what relays drop whatever the robot's limits.
+Result<> could_drive(const Config& config, const wire::ModelOutput& output);
+
 }  // namespace leash::models

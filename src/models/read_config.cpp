@@ -82,7 +82,7 @@ std::array<float, 3> read_colours(config::Table table, std::string_view key, Pix
                                   std::array<float, 3> colours, config::Range range) {
   const std::vector<double> numbers = table.numbers(key, range);
   if (!table.has(key)) return colours;
-  if (pixels != Pixels::kFloat32) {
+  if (pixels < Pixels::kFloat32) {
     table.refuse(key, R"(it needs pixels = "float32")");
   } else if (numbers.size() != colours.size()) {
     table.refuse(key, "write three numbers: red, green and blue");
@@ -96,9 +96,12 @@ std::array<float, 3> read_colours(config::Table table, std::string_view key, Pix
 // A key that is absent keeps its value in `image`.
 ImageInput read_image(config::Table table, std::string name, ImageInput image) {
   image.name = std::move(name);
-  image.pixels = table.choice(
-      "pixels", image.pixels,
-      {{"jpeg", Pixels::kJpeg}, {"uint8", Pixels::kUint8}, {"float32", Pixels::kFloat32}});
+  image.pixels = table.choice("pixels", image.pixels,
+                              {{"jpeg", Pixels::kJpeg},
+                               {"uint8", Pixels::kUint8},
+                               {"float32", Pixels::kFloat32},
+                               {"float16", Pixels::kFloat16},
+                               {"bfloat16", Pixels::kBfloat16}});
   image.width = static_cast<int>(table.integer("width", image.width, kSides));
   image.height = static_cast<int>(table.integer("height", image.height, kSides));
   image.fit = table.choice("fit", image.fit, {{"pad", Fit::kPad}, {"stretch", Fit::kStretch}});
@@ -139,12 +142,14 @@ Tensor read_constant(config::Table table, InputNames& names) {
   table.require("values", "[0]");
   const Type type = table.choice("type", Type::kFloat32,
                                  {{"float32", Type::kFloat32},
+                                  {"float16", Type::kFloat16},
+                                  {"bfloat16", Type::kBfloat16},
                                   {"int32", Type::kInt32},
                                   {"int64", Type::kInt64},
                                   {"bool", Type::kBool}});
   const std::vector<double> values =
       table.numbers("values", type == Type::kBool ? config::Range{0, 1} : config::Range{-2e9, 2e9});
-  if (type != Type::kFloat32 && !std::ranges::all_of(values, is_whole)) {
+  if (type < Type::kFloat16 && !std::ranges::all_of(values, is_whole)) {
     table.refuse("values", "write whole numbers");
   }
   return number_tensor(names.read_required(table), type, values);
@@ -181,6 +186,9 @@ void read_inputs(config::Table model, Config& config) {
   config.budget.name = names.read(model.table("budget"), "");
   config.seed.name = names.read(model.table("seed"), "");
   config.running = read_running(model, names);
+  config.floats = model.choice(
+      "floats", config.floats,
+      {{"float32", Type::kFloat32}, {"float16", Type::kFloat16}, {"bfloat16", Type::kBfloat16}});
   config::Table echo = model.table("echo");
   config.echo = {names.read(echo, config.echo.name), echo.has("name")};
   if (config.url.protocol == Protocol::kOpenpi && config.echo.name.empty() &&
@@ -269,14 +277,19 @@ Config read_config(config::Table model) {
   config.cannot_name = config::read_cannot_name(model);
   config.timeout = model.duration("timeout_s", config.timeout, {0.1, 600});
   config.warm_up_timeout = model.duration("warm_up_timeout_s", config.warm_up_timeout, {0.1, 3600});
-  config.batch = model.boolean("batch", config.batch);
+  config.batch = model.boolean("batch", config.url.protocol == Protocol::kGroot);
   config.max_batch = model.integer("max_batch", 1, {1, server::kMaxBatch});
   read_inputs(model, config);
   config.output = read_output(model.table("output"));
-  config.json_tensors = model.choice("tensors", false, {{"binary", false}, {"json", true}});
-  if (config.json_tensors && config.url.protocol != Protocol::kKserve) {
+  config.tensors = model.choice(
+      "tensors", config.tensors,
+      {{"binary", Encoding::kBinary}, {"json", Encoding::kJson}, {"npy", Encoding::kNpy}});
+  const bool is_json = config.tensors == Encoding::kJson;
+  if (config.tensors == Encoding::kNpy && config.url.protocol != Protocol::kGroot) {
+    model.refuse("tensors", "it is only for GR00T, whose url starts with tcp");
+  } else if (is_json && config.url.protocol != Protocol::kKserve) {
     model.refuse("tensors", "it is only for KServe, whose url starts with http or https");
-  } else if (config.json_tensors && config.sends_jpegs()) {
+  } else if (is_json && config.sends_jpegs()) {
     model.refuse("tensors", R"(JSON cannot hold a JPEG; set each image's pixels to "uint8")");
   }
   return config;

@@ -57,8 +57,9 @@ Result<Tensors> running_inputs(const Config& config, const wire::Observation& ob
   if (std::cmp_less(running.limits_size(), kLimits) ||
       running.linear_um_s_size() != running.angular_urad_s_size()) {
     return fail(
-        "the robot did not say what it is running, which model.committed, delay and limits need: "
-        "upgrade the robot and its relays");
+        "the frame lacks what model.committed, delay and limits need: robots send that only while "
+        "a "
+        "server asks, and 0.4.0's robots and relays never do");
   }
   const Output& output = config.output;
   Playback playback(running);

@@ -45,6 +45,21 @@ void append(std::string& bytes, double value) {
   bytes.append(reinterpret_cast<const char*>(&element), sizeof element);
 }
 
+// A float of 16 bits, rounded to the nearest, and to an even one from half way.
+template <int kFractionBits>
+void append_short_float(std::string& bytes, double value) {
+  constexpr int kBias = (1 << (14 - kFractionBits)) - 1;
+  constexpr double kInfinity = (2 * kBias + 1) << kFractionBits;
+  const double size = std::abs(value);
+  const int exponent = std::clamp(std::ilogb(size), 1 - kBias, kBias);
+  // The leading one adds one to the stored exponent, and so does a carry.
+  const double bits = std::ldexp(exponent + kBias - 1, kFractionBits) +
+                      std::nearbyint(std::ldexp(size, kFractionBits - exponent));
+  append<std::uint16_t>(
+      bytes,
+      std::isnan(value) ? 0x7fff : std::min(bits, kInfinity) + (std::signbit(value) ? 0x8000 : 0));
+}
+
 template <typename Element>
 constexpr TypeInfo stored_as(Type type, std::string_view kserve, std::string_view numpy) {
   return {type, sizeof(Element), kserve, numpy, load<Element>, append<Element>};
@@ -60,8 +75,8 @@ constexpr std::array kTypes{
     stored_as<std::int16_t>(Type::kInt16, "INT16", "<i2"),
     stored_as<std::int32_t>(Type::kInt32, "INT32", "<i4"),
     stored_as<std::int64_t>(Type::kInt64, "INT64", "<i8"),
-    TypeInfo{Type::kFloat16, 2, "FP16", "<f2", load_half},
-    TypeInfo{Type::kBfloat16, 2, "BF16", "bfloat16", load_bfloat},
+    TypeInfo{Type::kFloat16, 2, "FP16", "<f2", load_half, append_short_float<10>},
+    TypeInfo{Type::kBfloat16, 2, "BF16", "bfloat16", load_bfloat, append_short_float<7>},
     stored_as<float>(Type::kFloat32, "FP32", "<f4"),
     stored_as<double>(Type::kFloat64, "FP64", "<f8"),
     TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},
@@ -101,6 +116,12 @@ Tensor number_tensor(std::string name, Type type, std::span<const double> values
   Tensor tensor{std::move(name), type, {values.size()}};
   for (const double value : values) info(type).append(tensor.numbers, value);
   return tensor;
+}
+
+Tensor converted(const Tensor& tensor, Type type) {
+  Tensor other = number_tensor(tensor.name, type, numbers_of(tensor).value());
+  other.shape = tensor.shape;
+  return other;
 }
 
 Result<std::vector<double>> numbers_of(const Tensor& tensor) {

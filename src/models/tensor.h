@@ -63,8 +63,10 @@ const TypeInfo& info(Type type);
 Result<Type> type_named(std::string_view TypeInfo::*protocol, std::string_view name);
 
 Tensor float_tensor(std::string name, Shape shape, std::span<const float> values);
-// A vector of `values`, as a type that holds numbers other than the floats of 16 bits.
+// A vector of `values`, as a type that holds numbers.
 Tensor number_tensor(std::string name, Type type, std::span<const double> values);
+// Its numbers, which must fill its shape, as another type.
+Tensor converted(const Tensor& tensor, Type type);
 // Fails unless the tensor holds exactly as many numbers as its shape says.
 Result<std::vector<double>> numbers_of(const Tensor& tensor);
 // Fails unless the tensor holds floating-point numbers, and exactly as many as its shape says.

@@ -17,7 +17,7 @@ Result<Url> parse_url(const std::string& text) {
   const auto misshapen = [] {
     return fail(
         "write ws://HOST:PORT for openpi or http://HOST:PORT/v2/models/NAME for KServe, "
-        "with wss or https for TLS");
+        "with wss or https for TLS; or tcp://HOST:PORT for GR00T");
   };
   UriUriA uri;
   if (text.size() > kMaxBytes ||
@@ -26,11 +26,16 @@ Result<Url> parse_url(const std::string& text) {
   }
   const std::unique_ptr<UriUriA, decltype(&uriFreeUriMembersA)> owner(&uri, uriFreeUriMembersA);
   const std::string scheme = text_of(uri.scheme);
-  Url url{.protocol = scheme.starts_with("ws") ? Protocol::kOpenpi : Protocol::kKserve,
+  Url url{.protocol = scheme.starts_with("ws") ? Protocol::kOpenpi
+                      : scheme == "tcp"        ? Protocol::kGroot
+                                               : Protocol::kKserve,
           .tls = scheme == "wss" || scheme == "https",
           .host = text_of(uri.hostText),
           .port = text_of(uri.portText)};
-  if ((!url.tls && scheme != "ws" && scheme != "http") || url.host.empty()) return misshapen();
+  const bool is_groot = url.protocol == Protocol::kGroot && !url.port.empty();
+  if ((!url.tls && scheme != "ws" && scheme != "http" && !is_groot) || url.host.empty()) {
+    return misshapen();
+  }
   if (uri.userInfo.first != nullptr || uri.query.first != nullptr ||
       uri.fragment.first != nullptr) {
     return fail("write no user, query or fragment; a key belongs in api_key_file");
@@ -51,6 +56,7 @@ Result<Url> parse_url(const std::string& text) {
   }
   url.path.erase(url.path.find_last_not_of('/') + 1);
   if (url.protocol == Protocol::kOpenpi) return url;
+  if (is_groot) return url.path.empty() ? Result<Url>(url) : misshapen();
   if (url.path.ends_with("/infer")) url.path.erase(url.path.rfind('/'));
   constexpr std::string_view kModels = "/v2/models/";
   const std::size_t models = url.path.find(kModels);

@@ -8,7 +8,7 @@
 
 namespace leash::models {
 
-enum class Protocol : std::uint8_t { kOpenpi, kKserve };
+enum class Protocol : std::uint8_t { kOpenpi, kKserve, kGroot };
 
 struct Url {
   Protocol protocol = Protocol::kOpenpi;
@@ -18,6 +18,9 @@ struct Url {
   std::string port;
   std::string path;   // With no slash at its end. For KServe it names the model.
   std::string model;  // That name alone.
+
+  // Its protocol ties each reply to its request, whatever the model does.
+  [[nodiscard]] bool has_ids() const { return protocol != Protocol::kOpenpi; }
 };
 
 Result<Url> parse_url(const std::string& text);

@@ -2,6 +2,7 @@
 #include <cassert>
 
 #include "jpeg/frame_filter.h"
+#include "models/groot_format.h"
 #include "models/image.h"
 #include "models/inputs.h"
 #include "models/kserve_format.h"
@@ -46,6 +47,30 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
 const Target kOpenpi(
     "openpi", 50'000, [] { return Inputs{models::openpi::pack(actions())}; },
     [](std::string_view input) { follow_to_the_robot(models::openpi::unpack(input, "actions")); });
+
+const Target kGroot(
+    "groot", 30'000,
+    [] {
+      Inputs seeds;
+      for (const auto arrays :
+           {models::openpi::Arrays::kMsgpackNumpy, models::openpi::Arrays::kNpy}) {
+        const std::string reply = "\x92" + models::openpi::pack({}, "", actions(), arrays) + "\x80";
+        seeds.push_back(models::groot::greeting() + models::groot::envelope("id", reply.size()) +
+                        reply);
+      }
+      return seeds;
+    },
+    [](std::string_view input) {
+      const auto read = [&](std::size_t bytes) -> Result<std::string> {
+        if (bytes > input.size()) return fail("closed");
+        return std::string(std::exchange(input, input.substr(bytes)).substr(0, bytes));
+      };
+      std::ignore = models::groot::read_greeting(read);
+      const auto response = models::groot::read_response(read);
+      if (!response) return;
+      follow_to_the_robot(models::openpi::unpack(response->body));
+      models::groot::compare_inputs({}, response->body, actions());
+    });
 
 // The input's first line is the header that gives the JSON's length.
 const Target kKserve(

@@ -1237,8 +1237,9 @@ TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
 
 TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
   begin_to_ease();
+  const Velocity eased = command().velocity;
   give(schedule(11));
-  EXPECT_EQ(command().velocity, (Velocity{949'999, 1'424'998}));
+  EXPECT_EQ(command().velocity, (Velocity{eased.linear_um_s + 30'000, 1'424'998}));
 }
 
 TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {

@@ -87,7 +87,26 @@ TEST(Inputs, AWaypointModelGetsThemAsAPathFromTheRobot) {
 
 TEST(Inputs, NothingIsMadeUpForARobotThatDoesNotSayWhatItIsRunning) {
   EXPECT_THAT(error_of(request_for("limits.name = 'l'", observation_marked(0))),
-              HasSubstr("upgrade the robot"));
+              HasSubstr("the frame lacks"));
+}
+
+TEST(Inputs, EachFloatOf16BitsIsTheNearestOrOnATieTheEvenOne) {
+  for (const auto& [type, infinity] :
+       {std::pair{Type::kFloat16, 0x7c00}, {Type::kBfloat16, 0x7f80}}) {
+    const auto recast = [](Type from, double value, Type to) {
+      return info(to).load(number_tensor("", from, {&value, 1}).numbers.data());
+    };
+    for (int bits = 0; bits + 1 < infinity; ++bits) {
+      const double value = recast(Type::kUint16, bits, type);
+      const double gap = recast(Type::kUint16, bits + 1, type) - value;
+      ASSERT_EQ(recast(type, -value, Type::kUint16), 0x8000 + bits);
+      ASSERT_EQ(recast(type, value + 0.5 * gap, Type::kUint16), bits + bits % 2);
+      ASSERT_EQ(recast(type, value + 0.51 * gap, Type::kUint16), bits + 1);
+    }
+    EXPECT_EQ(recast(type, 1e39, Type::kUint16), infinity);
+    EXPECT_EQ(recast(type, INFINITY, Type::kUint16), infinity);
+    EXPECT_TRUE(std::isnan(recast(type, NAN, type)));
+  }
 }
 
 TEST(Inputs, AWideImageIsPaddedOrStretched) {

@@ -230,7 +230,7 @@ void talk_only_json(lab::Connection& client) try {
 TEST_F(Triton, AServerThatTakesOnlyJsonIsNamedByTheCheckAndThenServes) {
   serve(talk_only_json);
   EXPECT_THAT(error_of(check(config_)), HasSubstr(R"(set model.tensors = "json")"));
-  config_.json_tensors = true;
+  config_.tensors = Encoding::kJson;
   EXPECT_TRUE(check(config_));
   open();
   ASSERT_EQ(next(), "ready a");

@@ -1,14 +1,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/time.h"
 #include "base/try.h"
-#include "guard/limits.h"
 #include "models/caller.h"
 #include "models/inputs.h"
 #include "models/models.h"
+#include "models/output.h"
 #include "server/proof/batch_proof.h"
 
 namespace leash::models {
@@ -34,32 +33,6 @@ std::string summarise(const wire::ModelOutput& output) {
                      output.version().reported() ? "reported by the model" : "named in the config");
 }
 
-// What relays drop whatever the robot's limits.
-Result<> could_drive(const std::string& name, const wire::ModelOutput& output) {
-  const int steps = output.values_size() / 2;
-  if (steps == 0) return fail("{:?} has no steps", name);
-  if (steps > guard::kMaxPlanSteps) {
-    return fail(
-        "{:?} has {} steps, and relays drop a plan of over {}: have the model return only the "
-        "first",
-        name, steps, guard::kMaxPlanSteps);
-  }
-  if (!std::ranges::all_of(output.values(), [](float value) { return std::isfinite(value); })) {
-    return fail("{:?} holds NaN or infinity, and relays drop such a plan", name);
-  }
-  return {};
-}
-
-// Often its steps lie along the other axis.
-std::string note_if_brief(const wire::ModelOutput& output) {
-  const Duration length = output.values_size() / 2 * Duration(output.step_us());
-  if (length >= guard::kMaxAcceptWithin) return "";
-  return fmt::format(
-      "note     the plan ends {:g} ms after the capture, and cannot drive if it comes later; check "
-      "its shape and model.output.step_ms\n",
-      to_seconds(length) * 1000);
-}
-
 std::string note_if_done_is_unread(const Caller::WarmUp& warm) {
   const auto& named = warm.output.named();
   const bool is_read = std::ranges::count(named, "done", &wire::NamedValue::name) > 0;
@@ -77,7 +50,7 @@ std::string list_named(const wire::ModelOutput& output) {
 
 std::string tell_echoes(const Config& config, const Caller& caller) {
   std::vector<std::string> names;
-  if (config.url.protocol == Protocol::kKserve) names.emplace_back("the request's id");
+  if (config.url.has_ids()) names.emplace_back("the request's id");
   for (const std::string& name : caller.echoes()) names.push_back(quote_name(name));
   if (names.empty()) names.emplace_back("none");
   return fmt::format(
@@ -144,9 +117,10 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
 }
 
 bool takes_only_json(Config config, const Tensors& inputs) {
-  if (config.url.protocol != Protocol::kKserve || config.json_tensors || config.sends_jpegs())
+  if (config.url.protocol != Protocol::kKserve || config.tensors == Encoding::kJson ||
+      config.sends_jpegs())
     return false;
-  config.json_tensors = true;
+  config.tensors = Encoding::kJson;
   const Result<Reply> reply = make_client(config, {})->infer(inputs, config.warm_up_timeout, {});
   return reply && reply->outputs;
 }
@@ -161,20 +135,20 @@ It answers the same call in JSON: set model.tensors = "json")",
                 warm.error().message);
   }
   if (!warm) return tl::unexpected(warm.error());
-  return could_drive(config.output.name, warm->output)
+  return could_drive(config, warm->output)
       .and_then([&] { return check_batch(config, caller); })
       .map([&](const std::string& batch) {
         return fmt::format(
             "{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
             list("output", warm->outputs), summarise(warm->output), list_named(warm->output),
             tell_echoes(config, caller) + tell_load(warm->output.version()), batch,
-            to_seconds(took) * 1000, note_if_brief(warm->output) + note_if_done_is_unread(*warm));
+            to_seconds(took) * 1000, notes_on(warm->output) + note_if_done_is_unread(*warm));
       });
 }
 
 }  // namespace
 
-Result<std::string> check(const Config& config) {
+Result<std::string> check(const Config& config, const Preview& wanted) {
   const std::unique_ptr<Client> client = make_client(config, {});
   Echoes echoes;
   Caller caller(config, *client, echoes);
@@ -187,11 +161,13 @@ Result<std::string> check(const Config& config) {
     return fail("{}{}\n{}", caller.was_answered() ? "" : lacking.value_or(""), told.error().message,
                 list("input", *inputs));
   }
+  const std::string shown = TRY(preview(config, wanted, caller));
   const int width = client->replica().width;
   return *told + (width > 0 ? fmt::format("width    it runs {} at once\n", width) : "") +
          (lacking->empty()
               ? ""
-              : "note     it answers without these, so they are optional:\n" + *lacking);
+              : "note     it answers without these, so they are optional:\n" + *lacking) +
+         shown;
 }
 
 }  // namespace leash::models

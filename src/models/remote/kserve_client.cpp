@@ -54,7 +54,7 @@ class KserveClient final : public Client {
     const std::string id = unique_id();
     const kserve::Message call{.id = id, .tensors = inputs, .timeout = budget};
     Request request(http::verb::post, config_.url.path + "/infer", 11);
-    if (config_.json_tensors) {
+    if (config_.tensors == Encoding::kJson) {
       request.body() = kserve::pack_json(call);
       request.set(http::field::content_type, "application/json");
     } else {

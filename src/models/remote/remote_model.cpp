@@ -83,7 +83,7 @@ class RemoteModel final : public server::Model {
     post([=, this] { on_done(ended, false); });
   }
 
-  // Neither protocol can cancel, and closing the connection would not stop the work.
+  // No protocol can cancel, and closing the connection would not stop the work.
   void cancel(Instant, server::CallId) override {}
 
   bool start_check(Instant, server::CallId call) override {

@@ -276,6 +276,9 @@ def _outputs(result: Any) -> dict[str, Any]:
 def _unpack_array(item: dict[Any, Any]) -> Any:
     if b"__ndarray__" not in item:
         return item
+    if item[b"dtype"] == "bfloat16":  # NumPy has none. It is the top half of a float32.
+        halves = np.frombuffer(item[b"data"], "<u2").astype(np.uint32) << 16
+        return halves.view(np.float32).reshape(item[b"shape"])
     return np.frombuffer(item[b"data"], item[b"dtype"]).reshape(item[b"shape"])
 
 

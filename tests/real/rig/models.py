@@ -1,5 +1,6 @@
 """Mock models, on threads of the test's own process."""
 import asyncio
+import io
 import json
 import secrets
 import socket
@@ -10,8 +11,10 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import msgpack
+import msgpack_numpy
 import numpy as np
 import websockets
+import zmq
 
 from .basics import free_port
 
@@ -176,3 +179,62 @@ class Openpi:
                 await connection.send(reply if isinstance(reply, bytes) else pack(reply, inputs))
         except websockets.ConnectionClosed:
             pass
+
+
+class Groot:
+    """A REP socket that talks as GR00T's policy server does. `policy(observation)` gives the
+    actions and the info. `keys` has those of its video, state and language. With `npy`, it packs
+    arrays as the older releases do."""
+
+    def __init__(self, policy, keys, npy=False, token=None, port=None):
+        self.policy, self.keys, self.npy, self.token = policy, keys, npy, token
+        self.port = port or free_port()
+        self.url = f"tcp://127.0.0.1:{self.port}"
+        self.context = zmq.Context()
+        rep = self.context.socket(zmq.REP)
+        rep.bind(self.url)
+        threading.Thread(target=self.serve, args=[rep], daemon=True).start()
+
+    def close(self):
+        self.context.term()
+
+    def to_wire(self, array):
+        if not self.npy:
+            return msgpack_numpy.encode(array)
+        np.save(file := io.BytesIO(), array)
+        return {"__ndarray_class__": True, "as_npy": file.getvalue()}
+
+    def from_wire(self, item):
+        if not self.npy:
+            return msgpack_numpy.decode(item)
+        return np.load(io.BytesIO(item["as_npy"])) if "__ndarray_class__" in item else item
+
+    def get_modality_config(self):
+        mark = "__ModalityConfig_class__" if self.npy else "__ModalityConfig__"
+        return {kind: {mark: True, "as_json": {"delta_indices": [0], "modality_keys": keys}}
+                for kind, keys in self.keys.items()}
+
+    def get_action(self, observation, options=None):
+        videos, states, texts = ([observation[kind][key] for key in self.keys[kind]]
+                                 for kind in ("video", "state", "language"))
+        rows = len(videos[0])
+        for arrays, dtype, ndim in (videos, np.uint8, 5), (states, np.float32, 3):
+            assert all((a.dtype, a.ndim, a.shape[:2]) == (dtype, ndim, (rows, 1)) for a in arrays)
+        assert all([list(map(type, row)) for row in text] == [[str]] * rows for text in texts)
+        return self.policy(observation)
+
+    def answer(self, request):
+        if request.get("api_token") != self.token:
+            return {"error": "wrong token"}
+        try:
+            return getattr(self, request["endpoint"])(**request.get("data", {}))
+        except Exception as error:
+            return {"error": repr(error)}
+
+    def serve(self, rep):
+        try:
+            while True:
+                request = msgpack.unpackb(rep.recv(), object_hook=self.from_wire)
+                rep.send(msgpack.packb(self.answer(request), default=self.to_wire))
+        except zmq.ContextTerminated:
+            rep.close(linger=0)
