@@ -4,6 +4,7 @@
     bench/media.py radio --seeds 1,2,3   # scenarios/radio, against the same with no radios
     bench/media.py far --seeds 3301      # scenarios/far
     bench/media.py tenth                 # a tenth of bench/region.py, with each of its faults
+    bench/media.py region --jobs 4       # all of it: each run takes half an hour, and 4 GB
 
 Figures are means over the seeds, but for waits, which are the worst. The exit status is 1 if a
 promise was broken.
@@ -26,6 +27,7 @@ Row = dict[str, str]
 # For each name, what writes its scenario from a seed.
 Cases = dict[str, Callable[[int], str]]
 PRIVATE = " with no radios"
+REGIONS = ("tenth", "region")
 STRUCK = {"line": "site-0", "thin-line": "site-1", "radios": "site-0", "relays": "site-1",
           "burst": "site-1"}
 
@@ -37,15 +39,16 @@ def files_in(folder: str, suffix: str = "", **changes: Any) -> Cases:
             for file in sorted((ROOT / "scenarios" / folder).glob("*.toml"))}
 
 
-def tenths() -> Cases:
+def regions(tenth: bool) -> Cases:
     def case(fault: str | None) -> Callable[[int], str]:
-        return lambda seed: region.scenario(tenth=True, seed=seed, fault=fault)
-    return {fault or "none": case(fault) for fault in (None, *region.FAULTS)} | {"burst": burst}
+        return lambda seed: region.scenario(tenth, seed=seed, fault=fault)
+    return {fault or "none": case(fault) for fault in (None, *region.FAULTS)} | {
+        "burst": lambda seed: burst(tenth, seed)}
 
 
-def burst(seed: int) -> str:
+def burst(tenth: bool, seed: int) -> str:
     """Each site reserves three quarters of its share, and the second's robots grow fourfold."""
-    keys = tomllib.loads(region.scenario(tenth=True, seed=seed))
+    keys = tomllib.loads(region.scenario(tenth, seed=seed))
 
     def count(kind: str, place: str | None = None) -> int:
         return sum(group["count"] for group in keys[kind] if place in (None, group["place"]))
@@ -106,17 +109,17 @@ def against_calm(reports: Reports, calm: Reports, site: str | None) -> Row:
 
 
 def row_of(suite: str, name: str, reports: dict[str, Reports]) -> Row:
-    row = {"fault" if suite == "tenth" else "scenario": f"`{name}`"} | ride(reports[name])
+    row = {"fault" if suite in REGIONS else "scenario": f"`{name}`"} | ride(reports[name])
     if suite == "radio":
         return row | against_private(reports[name], reports[name + PRIVATE])
-    if suite == "tenth":
+    if suite in REGIONS:
         return row | against_calm(reports[name], reports["none"], STRUCK.get(name))
     return row
 
 
 def main() -> int:
     suites = {"radio": files_in("radio") | files_in("radio", PRIVATE, radios=[]),
-              "far": files_in("far"), "tenth": tenths()}
+              "far": files_in("far"), "tenth": regions(True), "region": regions(False)}
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("suite", choices=suites)

@@ -42,6 +42,7 @@ Sites::Sites(std::string own_name, std::string home, wire::Network& network)
 
 std::vector<LinkId> Sites::set(Instant now, const std::vector<wire::Site>& sites) {
   std::list<LinkedSite> old = std::exchange(sites_, {});
+  old.splice(old.end(), others_);
   for (const wire::Site& site : sites) {
     if (const auto known = std::ranges::find(old, site.name, &wire::Site::name);
         known != old.end()) {
@@ -52,12 +53,7 @@ std::vector<LinkId> Sites::set(Instant now, const std::vector<wire::Site>& sites
       sites_.push_back({site});
     }
   }
-  const auto draw = [&](const wire::Site& site) {
-    const double luck = Random(stable_hash(site.name, stable_hash(own_name_))).uniform();
-    const double slots = std::max<double>(site.planned_slots, site.reserved_slots);
-    return site.name == home_ ? -1 : -std::log1p(-luck) / (slots + kSlotsForLuck);
-  };
-  sites_.sort([&](const wire::Site& a, const wire::Site& b) { return draw(a) < draw(b); });
+  choose();
 
   std::vector<LinkId> closed;
   for (LinkedSite& gone : old) {
@@ -66,6 +62,20 @@ std::vector<LinkId> Sites::set(Instant now, const std::vector<wire::Site>& sites
     std::ranges::copy(gone.roster->maintain(now), std::back_inserter(closed));
   }
   return closed;
+}
+
+void Sites::choose() {
+  sites_.splice(sites_.end(), others_);
+  const auto draw = [&](const wire::Site& site) {
+    const double luck = Random(stable_hash(site.name, stable_hash(own_name_))).uniform();
+    const double slots = std::max<double>(site.planned_slots, site.reserved_slots);
+    return site.name == home_ ? -1 : -std::log1p(-luck) / (slots + kSlotsForLuck);
+  };
+  sites_.sort([&](const wire::Site& a, const wire::Site& b) { return draw(a) < draw(b); });
+  for (auto next = std::ranges::next(sites_.begin(), static_cast<int>(breadth_), sites_.end());
+       next != sites_.end();) {
+    if (const auto site = next++; !site->roster) others_.splice(others_.end(), sites_, site);
+  }
 }
 
 void Sites::set_version(const std::string& version) {
@@ -90,12 +100,12 @@ void Sites::on_link_down(LinkId link) {
 
 std::vector<LinkId> Sites::maintain(Instant now, std::span<const Borrower> borrowers,
                                     LinkId in_use) {
-  if (sites_.size() > kUsualBreadth) review_breadth(now, borrowers);
+  if (!others_.empty()) review_breadth(now, borrowers);
   const std::size_t relays =
       sites_.size() < kUsualBreadth ? wire::kRelaysOfAServer : kRelaysAtOneOfManySites;
   std::vector<LinkId> closed;
-  for (std::size_t place = 0; LinkedSite & site : sites_) {
-    if (place++ < breadth_ && !site.roster) {
+  for (LinkedSite& site : sites_) {
+    if (!site.roster) {
       site.roster.emplace(own_name_, site.relays, relays, network_, wire::Role::kServer, site.name);
       site.roster->set_version(version_);
     }
@@ -118,6 +128,7 @@ void Sites::review_breadth(Instant now, std::span<const Borrower> borrowers) {
   too_narrow_since_ = few ? std::min(too_narrow_since_, now) : kNever;
   if (now - kBroadenAfter < too_narrow_since_) return;
   breadth_ = std::min(2 * breadth_, kMostBreadth);
+  choose();
   too_narrow_since_ = kNever;
 }
 

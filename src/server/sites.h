@@ -45,14 +45,16 @@ class Sites {
   [[nodiscard]] auto end() { return sites_.end(); }
 
  private:
+  void choose();
   void review_breadth(Instant now, std::span<const Borrower> borrowers);
 
   std::string own_name_;
   std::string home_;
   std::string version_;
   wire::Network& network_;
-  std::list<LinkedSite> sites_;  // Best first.
-  std::size_t breadth_;          // How many of them it links to.
+  std::list<LinkedSite> sites_;   // That it links to, best first.
+  std::list<LinkedSite> others_;  // Kept apart, so that its work does not grow with the region.
+  std::size_t breadth_;           // How many of the best it links to.
   Instant too_narrow_since_ = kNever;
 };
 

@@ -41,6 +41,27 @@ TEST(Sites, AStandbyInheritsTheSlotsOfItsOwnSitesRelay) {
   EXPECT_GT(metres_at(run, "calm"), 0.85 * metres_at(sharing(keys, 36), "calm"));
 }
 
+TEST(Sites, AThinLineIsKeptFullAndDoesNotOverflow) {
+  double metres = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 8
+      duration_s = 8
+      places = [{name = "site", line_mbit_s = 65}, {name = "zone", relays = 0}]
+      paths = [{between = ["site", "zone"], round_trip_ms = 14}]
+      robots = [{place = "site", count = 80, trip_m = [99], camera_ms = 40, sync_ms = 10, frame_kb = 48}]
+      [[servers]]
+      place = "zone"
+      count = 8
+      batch_curve = [42.3, 56.0, 66.1, 79.3, 87.2]
+      median_ms = 42.3
+      sigma = 0.06
+      tail_share = 0)");
+    metres += run.report.metres;
+  }
+  EXPECT_GT(metres / 4, 372) << "frames that leave as they come drive 350 m";
+}
+
 // Robots at "pinned" can use only 3 of the 13 slots.
 Simulated with_pins(std::string_view keys, int pinned, int others, std::string_view faults = "",
                     std::string_view version = "v2") {

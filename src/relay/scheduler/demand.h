@@ -17,7 +17,8 @@ std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, cons
 
 class Demand {
  public:
-  void weigh(Instant now, const Fleet& fleet);
+  void weigh(Instant now, const Fleet& fleet, const Pool& pool);
+  void on_offer(ServerLink& server);
   void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
   // The slots that would keep all of its robots driving.
   [[nodiscard]] double wanted() const { return all_.wanted(); }
@@ -30,18 +31,26 @@ class Demand {
  private:
   struct Claim {
     double weight = 0;
+    double pull = 0;  // Their weight, less what would only bring a robot slots beyond its use.
     double robots = 0;
     double slots = 0;  // That keep all of them driving, with some to spare.
 
-    void add(const RobotLink& robot);
+    // The `rate` is the slots that each unit of weight now gets.
+    void add(const RobotLink& robot, double need, double rate = 0);
     [[nodiscard]] double wanted() const;
     // With `held` slots, when the slot that it would gain or lose is its `nth`.
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };
 
+  // Of that version, or if it is empty, of all.
+  [[nodiscard]] wire::SiteNeed need_for(double wanted, Instant now, const Pool& pool,
+                                        const std::string& version) const;
   [[nodiscard]] wire::SiteNeed plea_to(const Pool& pool, const ServerLink& server) const;
 
+  // By version. A large site hears thousands of offers a second, and few of them move a slot.
+  mutable std::map<std::string, wire::SiteNeed> loans_;
   Claim all_;
+  double in_line_ = 0;  // The share of its robots that stand for want of slots, in a fading mean.
   double standing_by_ = 0;
   std::map<std::string, Claim> pinned_;
   std::map<std::string, Claim> by_version_;  // That plans for them now. Empty stands for any.

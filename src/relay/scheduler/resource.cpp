@@ -55,6 +55,9 @@ constexpr double kLeisurelyS = 0.01;
 constexpr double kLeisureEachS = 0.5;
 constexpr double kMostLeisure = 8;
 constexpr double kLeisurelyLoad = 0.4;
+// The capacity settles at about seven eighths of the true rate, and frames leave at that rate.
+constexpr double kPace = 1.15;
+constexpr Duration kLongestBacklog = 5ms;
 
 }  // namespace
 
@@ -84,6 +87,12 @@ bool Resource::keeps(double need) const {
 double Resource::at_leisure() const {
   return std::clamp(kLeisurelyLoad * room() - booked_, 0.0, leisure_ * std::max(booked_, 0.0));
 }
+
+void Resource::on_sent(Instant now, double cost) {
+  clear_at_ = std::max(clear_at_, now) + from_seconds(std::min(1.0, cost / (kPace * capacity_)));
+}
+
+bool Resource::backed_up(Instant now) const { return clear_at_ > now + kLongestBacklog; }
 
 void Resource::on_carried(double cost) {
   carried_ += cost;

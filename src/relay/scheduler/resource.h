@@ -31,6 +31,10 @@ class Resource {
     lacked_ |= left() < 0;
   }
 
+  // For one whose queue is short, and drops what does not fit. Frames wait here for their turn.
+  void on_sent(Instant now, double cost);
+  [[nodiscard]] bool backed_up(Instant now) const;
+
   void on_carried(double cost);
   // Something has crossed that could bear to queue for `bearable_s`. `queued_s` is negative if it
   // took less time than its cost foretold.
@@ -61,6 +65,7 @@ class Resource {
   double booked_ = 0;
   bool full_ = false;
   double lately_ = 0;  // The real load, in a fading mean.
+  Instant clear_at_ = Instant::min();
   Instant corrected_ = Instant::min();
 
   // Since `since_`.
