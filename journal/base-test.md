@@ -33,6 +33,8 @@ A test that is killed, on a base with no watchdog, leaves the wheels running. No
 The default speeds leave the timeout 10 ms of room, and odometry often comes every 20 ms. So the first reading that has fallen is traced back along the steepest slope of the fall.
 On 40 random bases in virtual time (timeouts of 40 to 200 ms, odometry every 5 to 20 ms, noise up to 0.005 m/s), the advice was between 1 ms under and 7 ms over the truth.
 
+A first version did the same for wheels that stop between two readings, and so put their timeout up to 20 ms too low. Such a fall now counts from its later reading.
+
 The rise shows how far odometry trails the commands, and that could be taken off the timeout. It is not, since a slow link or driver looks the same as a filter, and those do delay a stop.
 So a filter costs speed, and never safety.
 

@@ -12,6 +12,7 @@ namespace leash::bases {
 namespace {
 
 constexpr Duration kLongestOdometryGap = 110ms;
+constexpr Duration kMostDoubt = 22ms;  // A period of odometry at 50 Hz, and some jitter.
 
 std::int64_t ms_up(Duration time) {
   return std::chrono::ceil<std::chrono::milliseconds>(time).count();
@@ -69,9 +70,15 @@ std::optional<Fall> find_fall(std::span<const SpeedAt> speeds, Instant last_comm
     steepest = std::max(steepest, fall_rate(before[-1], *before));
   }
   // Both ends lie between two readings, and each is put as late as the speeds around it allow.
+  if (rest - before <= 2) {  // It fell too quickly to show its slope.
+    const Duration doubt = before[1].measured - before->measured;
+    if (doubt > kMostDoubt) return std::nullopt;
+    return Fall{before[1].measured - last_command, rest->measured + 1us - last_command, cruise,
+                doubt};
+  }
   const Instant began = before[1].measured - from_seconds((cruise - before[1].speed) / steepest);
   Instant ended = rest->measured + from_seconds(std::max(0.0, rest->speed) / steepest);
-  if (const double rate = rest - before > 2 ? fall_rate(rest[-2], rest[-1]) : 0; rate > 1e-3) {
+  if (const double rate = fall_rate(rest[-2], rest[-1]); rate > 1e-3) {
     ended = std::min(ended, rest[-1].measured + from_seconds(rest[-1].speed / rate));
   }
   return Fall{began - last_command, ended - last_command, cruise};
@@ -93,7 +100,8 @@ Result<std::string> advise(const BenchClaims& claims, std::span<const BenchStop>
           "deadlines; mend its firmware, or test it as a base that only knows a timeout",
           (held - guard::kCommandLife) / 1ms);
     }
-  } else if (soonest.fall.held < held - kTickPeriod) {
+  } else if (soonest.fall.held + kTickPeriod <
+             std::max(guard::kCommandLife, latest.fall.held - latest.fall.doubt)) {
     return fail(
         "the base held its last command for {} to {} ms, but Leash needs 40 ms or more, and always "
         "the same to within 20; set its timeout to 40 ms, and run its loop and its odometry at "

@@ -22,6 +22,7 @@ struct Fall {
   Duration held{};  // From the last command until the speed began to fall,
   Duration took{};  // and until rest.
   double from = 0;
+  Duration doubt{};  // It may have begun this much sooner.
 
   [[nodiscard]] double brake() const { return from / to_seconds(took - held); }
 };

@@ -81,12 +81,14 @@ class Bench {
 
   // On the floor it heads back to where the test began, however often trials are repeated.
   [[nodiscard]] Stroke stroke_of(bool turns, double share) const {
-    const auto part = [&](const guard::AxisLimits& axis) {
-      return static_cast<std::int32_t>(share * axis.max_per_s);
-    };
-    if (turns) return {{0, part(limits_.angular)}, true};
-    return {
-        {(on_floor_ && odometry_.way_m() > start_m_ + 0.01 ? -1 : 1) * part(limits_.linear), 0}};
+    const double radius_m = limits_.min_radius_um / 1e6;
+    double linear = limits_.linear.max_per_s;
+    double angular = turns ? limits_.angular.max_per_s : 0;
+    if (turns) linear = std::min(linear, angular * radius_m);
+    if (radius_m > 0) angular = std::min(angular, linear / radius_m - 100);  // Less, for rounding.
+    if (on_floor_ && odometry_.way_m() > start_m_ + 0.01) share = -share;
+    return {{static_cast<std::int32_t>(share * linear), static_cast<std::int32_t>(share * angular)},
+            turns};
   }
 
   // False if it was paused or spoilt.
@@ -175,8 +177,8 @@ class Bench {
   }
 
   Result<bool> advance(const Stroke& stroke, Duration life) {
-    return TRY(may_go(stroke)) &&
-           command(guard::step_toward(limits_, told_, stroke.target), guard::Source::kPlan, life);
+    return TRY(may_go(stroke)) && command(guard::step_within_radius(limits_, told_, stroke.target),
+                                          guard::Source::kPlan, life);
   }
 
   // Absent if it was paused or spoilt. Whatever it gives, the wheels may still turn.

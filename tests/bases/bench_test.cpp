@@ -28,7 +28,7 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
     told = {command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
     lapses = reads_deadlines ? command.valid_until + lag : time + timeout();
     leap = std::max(leap, std::abs(told[0]) - std::abs(speeds[0]));
-    if (command.velocity != Velocity{}) last_told_to_move = time;
+    tightness = std::max(tightness, std::abs(told[1]) / (std::abs(told[0]) + 1e-4));
     sleep_until(time + stall());
   }
 
@@ -83,9 +83,9 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
   double encoder_scale = 1, noise = 0, encoders_die_at = 9;
 
   std::function<void()> advance = [this] { step(); };
-  Instant time{10s}, lapses, last_told_to_move;
+  Instant time{10s}, lapses;
   std::array<double, 2> told{}, speeds{};
-  double way_m = 0, furthest_m = 0, fastest = 0, leap = 0;
+  double way_m = 0, furthest_m = 0, fastest = 0, leap = 0, tightness = 0;
   Random random{1};
   BenchOdometry odometry;
 };
@@ -113,6 +113,15 @@ TEST_F(BenchTest, AdvisesOnlyLimitsUnderWhichTheBaseStopsInTime) {
     EXPECT_LE(limits.linear.max_per_s / 1e6, brakes[0] * ramp_s);
     EXPECT_GE(limits.linear.max_per_s / 1e6, 0.85 * std::min(brakes[0], 4.0) * ramp_s);
     EXPECT_LE(limits.angular.max_per_s / 1e6, brakes[1] * ramp_s);
+  }
+}
+
+TEST_F(BenchTest, DoesNotFlatterABaseThatStopsBetweenTwoReadings) {
+  brakes = {1000, 1500};
+  odometry_period = 20ms;
+  for (Duration truth = 41ms; truth < 60ms; truth += 3ms) {
+    timeout = [&] { return truth; };
+    EXPECT_NEAR(advised().base.timeout / 1.0ms, truth / 1.0ms + 10, 10);
   }
 }
 
@@ -168,6 +177,13 @@ TEST_F(BenchTest, StaysOnItsFloorHoweverOftenItIsPaused) {
   EXPECT_THAT(or_throw(run()), HasSubstr("lag_ms = 6"));
   EXPECT_GE(pauses, 30);
   EXPECT_LT(furthest_m, 1.4);
+}
+
+TEST_F(BenchTest, TurnsASteeredBaseNoTighterThanItCan) {
+  answer = "floor";
+  claims.limits.min_radius_um = 900'000;
+  EXPECT_EQ(advised().angular.brake_per_s2, 6'000'000);
+  EXPECT_NEAR(tightness, 1 / 0.9, 0.001);
 }
 
 TEST_F(BenchTest, StopsForEncodersThatCountBackward) {
