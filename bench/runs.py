@@ -50,6 +50,8 @@ def varied(name: str, **changes: Any) -> str:
 def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: int = 7200) -> Any:
     """The report of `command`, such as [LEASH, "run"], on a scenario with that text.
 
+    The nodes' `warnings` are added to it.
+
     A run that breaks a promise or fails may never do so again, so its folder is kept and named on
     standard error. A failure, such as a node's crash or a run that outlasts `limit_s`, also ends
     the script.
@@ -68,6 +70,8 @@ def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: in
     if ran.returncode not in (0, 1) or "Crashed" in ran.stdout or not report_file.exists():
         raise SystemExit(failed)
     report = json.loads(report_file.read_text())
+    report["warnings"] = [line for file in folder.glob("out/records/warnings.txt")
+                          for line in file.read_text().splitlines()]
     if report["broken_promises"]:
         print(*report["findings"][:3], f"{name} broke a promise. Its records are kept in {folder}",
               sep="\n", file=sys.stderr)

@@ -95,7 +95,11 @@ void add_server_command(CLI::App& app) {
   };
   const auto preview = std::make_shared<models::Preview>();
   const auto check = [=](const host::ServerConfig& config) -> Result<Exit> {
-    fmt::print("{}\n", TRY(models::check(config.model, *preview)));
+    fmt::print("{}", TRY(models::check(config.model, *preview)));
+    if (config.model.max_batch > 1) {
+      fmt::print("curve    {} for `leash capacity --curve`\n",
+                 TRY(models::time_batches(config.model)));
+    }
     return Exit::kWell;
   };
   CLI::App& server = add_node_command(

@@ -22,4 +22,8 @@ std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop
 // Calls the model, and tells what went in and came out, or what does not match.
 Result<std::string> check(const Config& config, const Preview& wanted = {});
 
+// The median milliseconds of some sizes of batch, as `leash capacity --curve` takes them. They
+// include the decoding and the way to the model and back, during which a slot is taken too.
+Result<std::string> time_batches(const Config& config);
+
 }  // namespace leash::models

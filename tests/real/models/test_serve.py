@@ -85,6 +85,19 @@ leash.serve(infer, version="nav-2", port=PORT, batched={batched})""", alone)
         assert done.returncode == 0 and expected in done.stdout, done.stdout + done.stderr
 
 
+def test_the_check_times_batches_for_capacity(site):
+    model = serve(site, """
+def infer(inputs):
+    time.sleep(0.02)
+    return steady(np.sin(inputs["observation/state"].sum()))
+leash.serve(infer, version="nav-2", port=PORT)""")
+    said = site.leash("server", site.server_config("gpu", model.url, "max_batch = 3"), "--check")
+    curve = re.search(r"^curve +(1=(.+),2=(.+),3=(\S+))", said.stdout, re.MULTILINE)
+    assert all(float(curve[rows + 1]) >= 20 * rows for rows in (1, 2, 3))
+    fleet = site.write("f.toml", "duration_s = 5\nrobots = [{count = 4}]\nservers = [{count = 1}]")
+    assert site.leash("capacity", fleet, "--curve", curve[1]).returncode == 0
+
+
 def test_every_tick_is_logged_with_the_weights_that_drove_it(site):
     model = serve(site, """
 weights = [0.3]
