@@ -66,8 +66,9 @@ Response respond(const Service& service, const Request& request, const std::stop
   return json_response(http::status::not_found, {{"error", "the only model is at " + model}});
 }
 
+constexpr std::size_t kMaxRequestBytes = 64 * 1024 * 1024;
+
 void talk_kserve(const Service& service, Connection& connection) {
-  constexpr std::size_t kMaxRequestBytes = 64 * 1024 * 1024;
   constexpr std::size_t kReadBytes = 64 * 1024;
   beast::flat_buffer buffer;
   buffer.reserve(kReadBytes);
@@ -86,6 +87,7 @@ void talk_kserve(const Service& service, Connection& connection) {
 
 void talk_openpi(const Service& service, Connection& connection) {
   websocket::stream<boost::asio::ip::tcp::socket&, false> stream(connection.socket);
+  stream.read_message_max(kMaxRequestBytes);
   stream.accept();
   stream.binary(true);
   models::Tensors metadata;

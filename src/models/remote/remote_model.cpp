@@ -296,9 +296,10 @@ class RemoteModel final : public server::Model {
 
 std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop) {
   // Handing each call's tensors back to the kernel costs more in page faults than making them.
-  constexpr int kKeptBytes = 16 * 1024 * 1024;
-  mallopt(M_MMAP_THRESHOLD, kKeptBytes);
-  mallopt(M_TRIM_THRESHOLD, 2 * kKeptBytes);
+  // With a pad of their own size, a thread's heaps are never unmapped (journal/groot.md).
+  constexpr int kHeapBytes = 64 * 1024 * 1024;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TOP_PAD, kHeapBytes);
   return std::make_unique<RemoteModel>(config, slots, loop);
 }
 

@@ -1,9 +1,10 @@
 """The inputs that tell a model what its robot is running."""
+import sys
 import time
 
 import numpy as np
 
-from rig import SMALL, Kserve, Openpi, now, steady, wait_for
+from rig import SMALL, Kserve, Openpi, free_port, now, steady, wait_for
 
 RUNNING = SMALL + """committed = { name = "committed", steps = 30, count_name = "count" }
 delay.name = "delay_ms"
@@ -77,3 +78,19 @@ def test_a_model_that_joins_a_driving_fleet_is_told_its_steps_delay_and_limits(s
     is_told(lambda inputs: inputs["limits"][0] == 0.25)
     robot.do("robot.set_task('anew')")
     assert is_told(lambda inputs: inputs["prompt"] == "anew")["count"][0] == 0
+
+
+def test_they_reach_each_row_of_a_served_policy_also_as_bfloat16(site):
+    port = free_port()
+    site.spawn("policy", sys.executable, "-uc", f"""
+import leash, numpy as np
+def infer(inputs):
+    if inputs["count"][0]:
+        print(inputs["committed"].shape, *inputs["committed"][0], inputs["limits"][0])
+    return np.tile([inputs["limits"][0], 0.125], (20, 1))
+leash.serve(infer, version="nav-1", port={port})""")
+    site.server(f"ws://127.0.0.1:{port}", RUNNING + 'floats = "bfloat16"\nmax_batch = 4')
+    for top in 0.5, 0.75:
+        site.robot(limits=f"max_speed = {top}").drives()
+    assert wait_for(lambda: set(site.said("policy").splitlines()[1:]) == {
+        "(30, 2) 0.5 0.125 0.5", "(30, 2) 0.75 0.125 0.75"}, 30), site.said("policy")
