@@ -260,6 +260,25 @@ TEST(SlotLimit, AQuotaOfProcessorTimeIsNoBatcher) {
   }
 }
 
+// The robots' frames keep their phases, so some of the quota's periods end no call.
+TEST(SlotLimit, AQuotaIsNoBatcherUnderAFewSteadyRobots) {
+  for (int seed = 0; seed < 50; ++seed) {
+    Random random(seed);
+    std::multimap<Duration, Duration> starts_by_end;
+    for (int robot = 0; robot < 4; ++robot) {
+      for (Duration began = from_seconds(random.uniform(0, 0.2)); began < 10s; began += 200ms) {
+        const Duration done = began + 250ms;
+        starts_by_end.emplace(done % 100ms < 20ms ? done : done - done % 100ms + 100ms, began);
+      }
+    }
+    SlotLimit limit(16);
+    for (const auto& [ended, began] : starts_by_end) {
+      limit.add({Instant(ended), ended - began, 1, 6});
+      ASSERT_FALSE(limit.merges()) << seed;
+    }
+  }
+}
+
 TEST(SlotLimit, OneStallOfTheHostIsNoBatcher) {
   SlotLimit limit(32);
   for (int call = 0; call < 32; ++call) limit.add({Instant(1s), 900ms - call * 3ms, 1, 32});

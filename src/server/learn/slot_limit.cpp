@@ -57,6 +57,8 @@ void SlotLimit::add(const Sample& sample) {
   // It takes a crowd to show a batcher.
   if (bunching_ >= kOneBunch) limit_ = most();
   if (bunching_ < kOneBunch && widths_[limit_ - 1].error > kRefuted) choose();
+  if (bunching_ < kOneBunch && step_ > 0 && cut_share_ > 2 * cut_share_before_ + kOftenCut)
+    undo_try();
   if (limit_ < most() && sample.crowd == limit_ && ++filled_ >= kRoundsOfATry * limit_) try_more();
 }
 
@@ -69,6 +71,7 @@ void SlotLimit::state(int width) {
 void SlotLimit::doubt() {
   std::ranges::fill(widths_, Width{});
   samples_ = surprises_ = failed_tries_ = 0;
+  quickest_ = Duration::max();
 }
 
 void SlotLimit::on_busy(int crowd) {
@@ -104,11 +107,12 @@ void SlotLimit::watch_ends(const Sample& sample) {
   late_crowd_ = std::max(sample.crowd, late_crowd_ - 1);
   // By chance, few gaps are so short, even in a burst. Once it merges, calls start together anyway.
   const bool is_close = (merges_ ? 8 : 16) * late_crowd_ * apart < sample.took;
-  if (apart > kHarmless) bunches_ = {bunches_[1], last.ended};
-  // A batcher runs all the calls that waited for its last run. A quota of processor time also ends
-  // calls together, but each outlives several such bunches.
-  const bool outlived_two = sample.ended - sample.took < bunches_[0];
-  const bool follows = is_close && (merges_ || (4 * apart < between_starts && !outlived_two));
+  if (apart > kHarmless) since_bunch_ = apart;
+  quickest_ = std::min(quickest_, sample.took);
+  // A batcher's runs follow one another, so its bunches are a call's time apart. A quota of
+  // processor time also ends calls together, but more often than that.
+  const bool is_a_run = since_bunch_ >= quickest_ * 9 / 10;
+  const bool follows = is_close && (merges_ || (4 * apart < between_starts && is_a_run));
   followers_ = follows ? followers_ + 1 : 0;
   largest_crowd_ = std::max(largest_crowd_, sample.crowd);
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;
@@ -196,8 +200,18 @@ void SlotLimit::try_more() {
   if (step_ > 0) failed_tries_ = 0;
   step_ = may_merge ? most() : std::max(1, 2 * step_);
   std::fill(widths_.begin() + limit_, widths_.end(), widths_[limit_ - 1]);
-  limit_ = std::min(limit_ + step_, most());
+  limit_before_ = std::exchange(limit_, std::min(limit_ + step_, most()));
+  cut_share_before_ = cut_share_;
   filled_ = 0;
+}
+
+void SlotLimit::undo_try() {
+  limit_ = limit_before_;
+  cut_share_ = cut_share_before_;
+  widths_[limit_ - 1].error = filled_ = step_ = 0;
+  widths_[limit_].error = kMostAgainstMore;
+  is_untried_ = false;
+  failed_tries_ = std::min(failed_tries_ + 1, kMostFailedTries);
 }
 
 }  // namespace leash::server

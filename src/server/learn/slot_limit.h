@@ -6,7 +6,6 @@
 // stands until its error refutes it. The errors of greater widths expire, so those get another try.
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "guard/units.h"
@@ -51,6 +50,8 @@ class SlotLimit {
   void score(const Sample& sample);
   void choose();
   void try_more();
+  // The slots that it added have made many more calls late.
+  void undo_try();
 
   std::vector<Width> widths_;  // From one slot to the most.
   int limit_;
@@ -64,11 +65,13 @@ class SlotLimit {
   double noise_ = 0.2;         // Of the logarithm of a call's time.
   int surprises_ = 0;          // Calls in a row that were far slower, or if negative, far quicker.
   double cut_share_ = 0;       // Of the latest calls that filled the limit.
+  int limit_before_ = 1;       // It was last raised.
+  double cut_share_before_ = 0;
   Instant last_cut_short_ = Instant::min();
 
   Sample last_;
-  std::array<Instant, 2> bunches_{Instant::min(),
-                                  Instant::min()};  // When the two before its own ended.
+  Duration since_bunch_{};  // From the end of the one before its own.
+  Duration quickest_ = Duration::max();
   int followers_ = 0;  // Calls in a row that ended with the one before.
   int bunching_ = 0;
   int largest_crowd_ = 0;
