@@ -27,6 +27,9 @@ class Bookings {
   RobotLink* evict();
   // Books a turn if it fits. Gives the bits of the tiers that are too full for it, or 0 if it does.
   std::uint64_t try_add(RobotLink& robot);
+  // The slots of these tiers that whole turns like this robot's can never use, and that no far
+  // smaller turn has yet.
+  [[nodiscard]] double left_over_by(const RobotLink& robot, std::uint64_t tiers) const;
   // Spends the slots that are left on denser strides, and leaves each tier's booking set.
   void densify();
   // The count is only a forecast. So a tier's `fill` rises while more of its slots stand idle than
