@@ -90,6 +90,6 @@ Duration Overload::round_trip(Instant now, Duration stated, Duration known) cons
   return std::min(stated, known + kRoundTripRise);
 }
 
-bool Overload::is_late(Instant now) const { return overloaded_ > now - kQueueLasts; }
+bool Overload::is_late(Instant now) const { return sheds() || overloaded_ > now - kQueueLasts; }
 
 }  // namespace leash::relay
