@@ -134,6 +134,13 @@ void Lender::lend(Instant now, const Borrower* asker) {
   for (Slot& slot : slots_) {
     if (!slot.open) continue;
     const LinkId next = next_holder(now, slot, asker);
+    // A relay's Need speaks only of its last slot, which may be the only one that it can spare.
+    const Borrower* holder = find(slot.lent_to);
+    if (holder != nullptr && asker != nullptr && asker != holder && holder->site == asker->site &&
+        holder->can_borrow(now) &&
+        2 * std::ranges::count(changed, slot.lent_to) >= std::max(1U, holder->need.slots())) {
+      continue;
+    }
     if (next != slot.lent_to) changed.insert(changed.end(), {slot.lent_to, next});
     slot.lent_to = next;
   }

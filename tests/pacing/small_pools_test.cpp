@@ -80,5 +80,18 @@ TEST(Parks, BetweenShortTripsBringNoExtraShare) {
   EXPECT_GT(share("pickers"), 0.85 * share("brief"));
 }
 
+// Each relay can spare the last of the four slots, but not all of them.
+TEST(SmallPools, TwoRelaysShareOneWideServer) {
+  const Simulated run(R"(
+    duration_s = 10
+    relays.count = 2
+    limits.expire_after_ms = 850
+    robots = [{name = "a", count = 5, frame_kb = 1}, {name = "b", count = 3, frame_kb = 1}]
+    servers = [{count = 1, slots = 4, median_ms = 150, sigma = 0.04, tail_share = 0}]
+    faults = [{at_s = 0, kind = "cut", target = "a", from = "relays:0"},
+              {at_s = 0, kind = "cut", target = "b", from = "relays:1"}])");
+  EXPECT_GT(run.report.fresh_share, 0.85);
+}
+
 }  // namespace
 }  // namespace leash::sim
