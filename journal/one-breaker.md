@@ -42,13 +42,16 @@ Each is the simulated fleet of its test, before and after its own mend.
 | A quota of processor time passed for a batcher | both end calls together | a batcher's call outlives one such bunch at most | 1 slot of 16, in 4 of 4 real runs | in 1 of 10 |
 | A size's first trial held the only slot | it had no limit, in case it compiled | it is given up after 0.5 s, then 1 s, where the model can | over 2 s more wait | 0.1 s |
 
-A model whose calls take under two periods of its quota can still pass for a batcher. One that states its width never does.
+The last case in ten came from robots whose frames keep their phases, so that every other period of the quota ends no call. In a model of that fleet, 40 of 200 runs ended with the verdict of a batcher.
+The rule is now that a batcher's bunches lie at least its quickest call apart, and none of the 200 does. A model whose calls take under one period of its quota can still pass for a batcher. One that states its width never does.
 
 ## Still open
 
 - **A model that runs 4 of 16 slots, and drops late calls.** The bad seeds settle on 5 slots, which foretell the times nearly as well as 4, and make a fifth of the calls late. After a fall, one slot fewer is now tried
-  if many calls are cut short. Of 24 seeds, five drove under 0.8 of the metres with the right `slots`, and the worst 0.46. Now one does, at 0.66.
+  if many calls are cut short. Of 24 seeds, five drove under 0.8 of the metres with the right `slots`, and the worst 0.46. Then one did, at 0.66.
+  A try of more slots is now also undone as soon as its calls are cut short plainly more often than before it. Over 72 seeds, the mean rose from 76.8 m to 78.3, where the right `slots` give 84. Seeds at 68 m or less
+  fell from seven to three. Judging the try by a fading mean left five, since the start's late calls were still in it. What remains is a try of 5 that passes by luck, or a limit that falls to 3 and is tried too seldom.
 - **Four robots pinned to seven slots get 70% of the others' speed.** One turn of theirs needs 5.1 slots, so only one fits. Squeezing in a second gave them 88 to 98% of their share of slot time, but only 71 to 84% of the speed, since
-  the two robots then take each other's slots. It was dropped. The mend is a sparser stride, which the scheduler does not have.
-- **Drawn fleets that recover slowly.** Four of the five seeds now pass, some perhaps by chance. In the last, 910845, no breaker is out: the slots take over a second to follow the robots to their relay.
-- **A quota of processor time.** One real run on crowded cores still ended with one slot, and was not traced. Six traced runs had no verdict of a batcher, and their limits fell to between 7 and 11, which four robots hardly feel.
+  the two robots then take each other's slots. It was dropped. A sparser stride was tried by giving them cameras of 10 frames a second. They then had 95% of the others' slot time,
+  and still only 77% of the speed. With `max_wait_s = 25` they had 69%. One turn at a time gives each a quarter of the time, against the others' third, so about 75% is this fleet's ceiling, and nothing was built.
+- [Drawn fleets that recover slowly.](bugs/drawn-fleets-recover-slowly.md)

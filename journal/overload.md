@@ -126,6 +126,48 @@ A relay can be 100% busy with short queues, since it then wakes less often. So t
 | robots on a plan, with 7 busy loops | 90 to 179 | 136 to 178 |
 | of 1,200 with 240 kB frames | 133 to 140 | 63 to 128 |
 
+## One pressure, and the end of an overload
+
+Half of the search's slow recoveries followed a relay's overload. A trace ten times a second showed four causes.
+
+1. The kernel's queue held seconds of heartbeats. While it stood, every answer was read too late, and it took up to 2 s to drain.
+2. Robots and servers timed that queue as their round trip. Servers then formed tiers with a path of 1 s, and robots seemed too late for any. Under a throttle of 1.3 s, it took two
+   messages from each to undo that.
+3. The airtime took the wait of frames for a jammed radio, and cut turns by itself.
+4. Turns came back by steps, from a tenth, in 2 to 3 s.
+
+The table gives the share of fresh ticks, in per cent, in the second second after the fault. The fleets are five of the search's, on three seeds each. Each row adds to the one above, but for the second.
+
+| | 3300038 | 7710128 | 910845 | 7720280 | 3300324 |
+| --- | --- | --- | --- | --- | --- |
+| before | 16 | 31 | 11 | 18 | 28 |
+| only dropping all unread packets after 300 ms behind | 74 | 35 | 16 | 44 | 34 |
+| a relay under 25% busy lets go of all pressure | 60 | 97 | 11 | 92 | 66 |
+| it believes no rise of a round trip for 4 s after an overload | 88 | 99 | 20 | 92 | 66 |
+| with the dropping | 98 | 99 | 41 | 85 | 73 |
+| as built: it lets go under 40%, and late frames say nothing of the air | 98 | 100 | 69 | 100 | 83 |
+
+The first fleet also has 31% of its ticks fresh during the fault, where it had none. Dropping after 100 ms was worse than after 300.
+
+The throttle and the cut in turns are now one number. On 100 robots, over six seeds, in metres:
+
+| relay's slowness | before | one pressure | with predictions cut by its square |
+| --- | --- | --- | --- |
+| 30, 60 and 100 times; 350 ms | 184, 108, 44 | 188, 110, 43 | 188, 110, 43 |
+| the same with batches | 1,206, 379, 98 | 1,266, 466, 121 | 1,237, 610, 287 |
+| 100 times, at expiry 1,500 | 481 | 542 | 544 |
+| the 6 s after a hold is lifted | 32 | 129 | 129 |
+
+A fixed budget of predictions had taken 30% of the slowest relay. But the square starved a quick relay that sheds: with 240 kB frames, 250 of 1,200 robots seemed to crawl for 10 s, and
+each sent a frame a second to show otherwise. So each frame also earns 0.4 predictions, which takes the batching 287 back to about 220.
+
+The 350 ms fleet on the slowest relay gained nothing. Its handshakes last until second 14, and most of that relay's time then goes on waking.
+
+A real relay that shares its core with 7 busy loops gained nothing, and may have lost a little: 101 to 219 of 400 robots were on a plan, against 154 to 234 before, on a very busy machine.
+Its load reads anything from 10 to 100% from one report to the next. Two mends showed no gain beyond that noise, and were dropped: counting the time for which work waited
+for the core (124 to 245), and also believing spare time only gradually (103 to 215). With one thread of load at ordinary priority, several runs of those two fell to under 50. Their calls also ran long, so the load was
+probably starved, but that was not shown.
+
 ## Fewer messages
 
 - A relay with over 50 lenders asks the busy ones for an offer only every 2 ms times their number, up to 400 ms. On `failover.toml` that changed neither

@@ -10,6 +10,10 @@ Area: pacing. Status: open.
 | 830083 | Two robots took turns on a server that could batch both. | A robot's need for slots was worked out anew when a call's time changed. Where rows cost little, a larger batch changes the need and not the time. | A new batch size renews it within a second. `SchedulerTest.ATurnNeedsFewerSlotsSoonAfterItsTiersBatchesHaveGrown` |
 | 880096 | A relay never came back from `slow_cpu`. | The simulator's: work that was begun under the fault kept its slow price, here for over 20 s past the fault's end. | What is left takes the new pace. `Sim.ASlowProcessorsWorkQuickensWhenItsFaultEnds` |
 | 910118, 910861 | A server kept too few slots. | [A slow spell looked like a queue.](slow-spell-narrows-server.md) | |
+| 910845, 7710128, 7720280, 3300038, 3300324 | Few robots drove within 2 s of a relay's overload. | [The relay's own queue outlasted it](../overload.md#one-pressure-and-the-end-of-an-overload), and passed for the paths' and the radio's. | `Overload.AllRobotsDriveASecondAfterItEnds` |
+| 3300553 | One robot of 16 drove for 6 s after the whole pool had been slow. | Calls that are given up make a server seem only just too slow. One hopeless turn then booked the whole pool, which left no spare slot for probes, and no other robot sent frames. | While most servers' last calls were given up, probes need no budget, robots in line send frames for them, and one good answer has all probed. Fresh ticks 2 s after the fault rose from 33 to 89%. `Recovery.APoolThatWasFarTooSlowIsSoonAllInUse` |
+| 3310694 | Six robots had one turn between them, for seconds. | Two relays shared one server of four slots. Whichever held all four could spare the last, and so lost all four at once, back and forth. | One round of lending takes at most half of a relay's slots. `SmallPools.TwoRelaysShareOneWideServer` |
+| 7710419 | One robot of 14 drove, beside two idle slots of five. | The head of the line needed three slots, and nobody behind it could take the other two. | Turns of under half its size get what its whole turns leave over. That fleet drives 22% further, with the same waits. `TurnsTest.SmallTurnsOvertakeOnlyForTheSlotsThatLargeOnesLeaveOver` |
 | 960004 | One of two robots stood. | [Its trials found no slot.](missed-trials-bench-robot.md) | |
 
 None of these has a measured cost. For 830644, probing with the frames that waited came first. That left its sibling: robots
@@ -20,8 +24,9 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 | seed | showed | cause |
 | --- | --- | --- |
 | 830083 | It passed with the fix above, and fails again: its two robots take turns. | Each time that the server suspends its batches, frames wait, and the share of its slots that turns may book falls to 0.6. Then only one turn fits. One robot fills no batch, so its calls cost twice what was booked, frames still wait, and the share stays down. No mend was tried: it needs bookings that know how full batches will be. |
-| 910845 | Half of the robots drove 2.2 s after a relay's long overload, against 2. | The relay takes on work again by steps, from a tenth, and has all of it after 3 s. Larger steps were not tried: they are what [keeps it from collapsing](../overload.md). |
-| 7710128 | 7 of 22 robots drove within 2 s of a relay's long overload. | As 910845: 1.4 s after the fault, the relay had taken on 70% of its turns. It also held nine robots to be unservable then, which was not traced. |
+| 3300091 | "Lasting slowness" on two slots. | No fault lasts. Two of six robots each need both slots to join their leases, and after the fault both are overdue. A turn on fewer slots would never make its metre. Without faults, the same 10 s come after a minute. |
+| 7710573 | A server gave wrong plans for 18 s, and 10 s later the fleet had half its pace. | The probe takes up to 4 s. The model's answers have changed, so its batches are rightly proved anew, in 6 s. The relay then takes 4 s to choose the larger size. |
+| 3310571 | Four of 30 robots drove 2.5 s after a spell of 311 ms of delay. | The airtime took the delay for a jam, and cut its room to under one robot's need. From there it only doubles each second. |
 | 871075 | Neither robot drove after two slow spells. | The search's own. The spells overlap, so the model is 582 times slower, and takes 20 s to give up a call. All four slots were in such calls until 13 s after the last fault. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
 | 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |

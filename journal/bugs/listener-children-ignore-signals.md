@@ -1,4 +1,6 @@
-# Programs started from a listener ignore SIGTERM (open)
+# Programs started from a listener ignore SIGTERM
+
+Area: library. Status: open.
 
 **Found by** a model testing the robot library.
 
@@ -14,6 +16,9 @@ showed the price: a program that blocks SIGTERM later, for a signalfd, had it de
 A child takes the mask of the thread that starts it, so any mend must open that thread to SIGTERM for a while. Copying the
 main thread's present mask before each call was considered, and not built: it has the same flaw if the program blocks a signal
 during a call, or waits in `sigwait`, which shows as unblocked. A robot that dies unbraked is worse than this bug.
+
+Python can be told to use `fork` in place of `vfork`, so that a fork handler could clear the mask. That was not built either: it changes the whole program,
+[a fork costs the robot ticks](fork-skips-ticks.md), and C++ would gain nothing.
 
 **Test.** `Shutdown.CallbacksTakeNoSignalFromTheProgram` guards against the failed mend.
 

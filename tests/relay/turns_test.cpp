@@ -69,6 +69,20 @@ TEST_F(TurnsTest, TheMostOverdueStartFirstAndOnlyAsManyAsHaveRoom) {
   EXPECT_GT(driven_s_[&first], 1) << "its metre";
 }
 
+TEST_F(TurnsTest, SmallTurnsOvertakeOnlyForTheSlotsThatLargeOnesLeaveOver) {
+  add_tier(350ms, 4);
+  wire::Profile cheap = usual_profile();
+  cheap.set_expire_after_us(1'500'000);
+  const RobotLink& first = line_up(21s);
+  const RobotLink& second = line_up(20s);
+  for (int robot = 0; robot < 10; ++robot) line_up(0s, cheap);
+  run_for(100ms);
+  EXPECT_TRUE(first.turn && !second.turn);
+  EXPECT_GE(in_turn(), 3);
+  while (first.turn) run_for(20ms);
+  EXPECT_TRUE(second.turn) << "the room is handed on at once";
+}
+
 TEST_F(TurnsTest, NobodyWaitsOrStopsIfTheSlotsAreEnoughForAll) {
   const Tier& tier = add_tier(350ms, 30);
   for (int robot = 0; robot < 10; ++robot) add_robot();

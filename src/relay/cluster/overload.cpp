@@ -22,7 +22,7 @@ constexpr double kTurnsKept = 0.9;
 // Slowly, since nodes hear of a shorter throttle only when the longer one is over.
 constexpr double kPressureFall = 1.0 / 12;
 constexpr double kMostPressure = 10;
-constexpr Duration kLetsGoEvery = 1min;
+constexpr Duration kRelapseRemembered = 1min;
 constexpr Duration kRelapsesWithin = 2s;
 // Two heartbeats or offers under the longest throttle.
 constexpr Duration kLatenessIsToldFor = 4s;
@@ -44,12 +44,15 @@ void Overload::on_load(Instant now, double busy_share, bool held) {
     overloaded_ = now;
     throttles_all_ = true;
     pressure_ = std::max(std::min(1.0, 2 * pressure_ + step), pressure_ / kTurnsKept);
-    pressure_ =
-        std::clamp(pressure_, let_go_ > now - kRelapsesWithin ? let_go_of_ : 0, kMostPressure);
+    if (let_go_ > now - kRelapsesWithin) {
+      relapsed_ = now;
+      pressure_ = std::max(pressure_, let_go_of_);
+    }
+    pressure_ = std::min(pressure_, kMostPressure);
   } else if (!sheds()) {
     const double fall = overloaded_ > now - kWaryFor ? 0 : kPressureFall;
     pressure_ = std::clamp(pressure_ + std::max(step, -fall), 0.0, 1.0);
-  } else if (busy_share < kIdle && !held && let_go_ < now - kLetsGoEvery) {
+  } else if (busy_share < kIdle && !held && relapsed_ < now - kRelapseRemembered) {
     // Whatever took its time may have gone, and step by step its turns would take seconds to
     // return.
     let_go_ = now;

@@ -45,6 +45,7 @@ class Overload {
   // It last tried with no pressure then, after so much.
   Instant let_go_ = Instant::min();
   double let_go_of_ = 0;
+  Instant relapsed_ = Instant::min();  // Such a try last failed.
 };
 
 }  // namespace leash::relay

@@ -25,6 +25,10 @@ constexpr int kCallsPerError = 40;
 constexpr double kMostAgainstMore = 5;  // So that a limit which fell wrongly is soon tried.
 constexpr int kMostFailedTries = 3;     // Each doubles that.
 constexpr double kOftenCut = 0.12;
+// A try has failed once its calls are cut short so many times as often, beyond chance.
+constexpr double kCutMoreBy = 1.3;
+constexpr double kUsuallyCut = 0.015;
+constexpr double kCutByChance = 3;
 constexpr int kRoundsOfATry = 8;
 // Of one bunch only so many calls count, since a stall of the host makes one too.
 constexpr int kMostFollowers = 4;
@@ -38,6 +42,10 @@ double error_of(double deviations) {
 }
 
 }  // namespace
+
+bool SlotLimit::Filled::is_cut_more_than(const Filled& other) const {
+  return cut > kCutByChance + calls * (kUsuallyCut + kCutMoreBy * other.cut / other.calls);
+}
 
 void SlotLimit::add(const Sample& sample) {
   if (most() == 1 || is_stated_) return;
@@ -53,13 +61,13 @@ void SlotLimit::add(const Sample& sample) {
   if (!sample.cut_short) watch_ends(sample);
   if (merges_) return;
   score(sample);
-  if (sample.crowd == limit_) cut_share_ += ((sample.cut_short ? 1 : 0) - cut_share_) / kLevelCalls;
+  if (sample.crowd == limit_ && limit_ < most()) filled_.add(sample.cut_short);
   // It takes a crowd to show a batcher.
   if (bunching_ >= kOneBunch) limit_ = most();
   if (bunching_ < kOneBunch && widths_[limit_ - 1].error > kRefuted) choose();
-  if (bunching_ < kOneBunch && step_ > 0 && cut_share_ > 2 * cut_share_before_ + kOftenCut)
-    undo_try();
-  if (limit_ < most() && sample.crowd == limit_ && ++filled_ >= kRoundsOfATry * limit_) try_more();
+  if (bunching_ < kOneBunch && step_ > 0 && filled_.is_cut_more_than(before_try_)) undo_try();
+  if (limit_ < most() && sample.crowd == limit_ && filled_.calls >= kRoundsOfATry * limit_)
+    try_more();
 }
 
 void SlotLimit::state(int width) {
@@ -78,7 +86,8 @@ void SlotLimit::on_busy(int crowd) {
   if (crowd == 1 || merges_ || is_stated_) return;
   limit_ = std::min(limit_, std::max(crowd, limit_) - 1);
   for (Width& width : widths_) width.error = kRefuted;
-  widths_[limit_ - 1].error = filled_ = step_ = 0;
+  widths_[limit_ - 1].error = step_ = 0;
+  filled_ = {};
   is_untried_ = false;
 }
 
@@ -171,7 +180,7 @@ void SlotLimit::score(const Sample& sample) {
 void SlotLimit::choose() {
   const auto good = std::ranges::find_if(widths_, [](Width w) { return w.error < kAsGood; });
   const int before = std::exchange(limit_, static_cast<int>(good - widths_.begin()) + 1);
-  filled_ = 0;
+  filled_ = {};
   is_unchecked_ = limit_ < before;
   if (limit_ >= before) return;
   is_untried_ = std::exchange(step_, 0) == 0;
@@ -183,10 +192,11 @@ void SlotLimit::try_more() {
   const bool checks = std::exchange(is_unchecked_, false) && limit_ > 1;
   const bool tries_half = checks && widths_[limit_ / 2 - 1].error < kMostError / 3;
   // One slot too many hardly shows in the times, but makes many calls late.
-  if (tries_half || (checks && cut_share_ > kOftenCut)) {
+  if (tries_half || (checks && filled_.cut > kOftenCut * filled_.calls)) {
     limit_ = tries_half ? limit_ / 2 : limit_ - 1;
     held_until_ = last_end_;
-    widths_[limit_ - 1].error = filled_ = 0;
+    widths_[limit_ - 1].error = 0;
+    filled_ = {};
     return;
   }
   // A batcher shows only in a crowd, and only a quick model gains from one.
@@ -195,20 +205,20 @@ void SlotLimit::try_more() {
   const double against_more =
       std::min(widths_[limit_].error - widths_[limit_ - 1].error, kMostAgainstMore);
   // The start of a slow spell looks like a queue, so a fall is believed only once a try has failed.
-  if (!may_merge && !is_untried_ && filled_ < against_more * (kCallsPerError << failed_tries_))
+  if (!may_merge && !is_untried_ &&
+      filled_.calls < against_more * (kCallsPerError << failed_tries_))
     return;
   if (step_ > 0) failed_tries_ = 0;
   step_ = may_merge ? most() : std::max(1, 2 * step_);
   std::fill(widths_.begin() + limit_, widths_.end(), widths_[limit_ - 1]);
   limit_before_ = std::exchange(limit_, std::min(limit_ + step_, most()));
-  cut_share_before_ = cut_share_;
-  filled_ = 0;
+  before_try_ = std::exchange(filled_, {});
 }
 
 void SlotLimit::undo_try() {
   limit_ = limit_before_;
-  cut_share_ = cut_share_before_;
-  widths_[limit_ - 1].error = filled_ = step_ = 0;
+  widths_[limit_ - 1].error = step_ = 0;
+  filled_ = {};
   widths_[limit_].error = kMostAgainstMore;
   is_untried_ = false;
   failed_tries_ = std::min(failed_tries_ + 1, kMostFailedTries);

@@ -45,6 +45,18 @@ class SlotLimit {
     double level = 0;  // The logarithm of a lone call's seconds.
   };
 
+  // Calls that have filled the limit.
+  struct Filled {
+    int calls = 0;
+    int cut = 0;
+
+    void add(bool cut_short) {
+      ++calls;
+      cut += cut_short ? 1 : 0;
+    }
+    [[nodiscard]] bool is_cut_more_than(const Filled& other) const;
+  };
+
   bool was_held(const Sample& sample);
   void watch_ends(const Sample& sample);
   void score(const Sample& sample);
@@ -60,13 +72,12 @@ class SlotLimit {
   int failed_tries_ = 0;
   bool is_unchecked_ = false;  // The limit has fallen, perhaps not far enough.
   bool is_untried_ = false;    // No try of more has failed since.
-  int filled_ = 0;             // Calls that have filled the limit since it changed.
+  Filled filled_;              // Since the limit changed.
   int samples_ = 0;            // That the levels rest on.
   double noise_ = 0.2;         // Of the logarithm of a call's time.
   int surprises_ = 0;          // Calls in a row that were far slower, or if negative, far quicker.
-  double cut_share_ = 0;       // Of the latest calls that filled the limit.
   int limit_before_ = 1;       // It was last raised.
-  double cut_share_before_ = 0;
+  Filled before_try_;
   Instant last_cut_short_ = Instant::min();
 
   Sample last_;
