@@ -39,11 +39,14 @@ def measure(site: Any, flags: argparse.Namespace) -> str:
         site.server(rig.Kserve(rig.slow(flags.model_ms / 1e3, rig.steady(0.5))).url, slots=8)
         budget = f"images_gb_a_day = {flags.images_gb_a_day}" if flags.images_gb_a_day else ""
         robot = site.robot(setup=CAMERA, limits=f"expire_after_ms = {flags.expire_ms}",
-                           log=f"keep_days = 1\nimages_mb = {flags.images_mb}\n{budget}").drives()
+                           log=f"keep_days = 1\nimages_mb = {flags.images_mb}\n{budget}\n"
+                               "clips_mb = 256").drives()
         if flags.parked:
             robot.do('robot.set_instruction("")')
-        time.sleep(8)
+        time.sleep(21 if flags.mark else 8)
         before = counts()
+        if flags.mark:
+            robot.do("robot.mark()")
         time.sleep(flags.seconds)
         took, sent, flushes, records, plans = (b - a for a, b in zip(before, counts()))
     finally:
@@ -61,6 +64,7 @@ def main() -> None:
     parser.add_argument("--images-gb-a-day", type=float)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--parked", action="store_true")
+    parser.add_argument("--mark", action="store_true", help="keep one clip meanwhile")
     flags = parser.parse_args()
     rig.isolate(network=False, mounts=True)
     site = rig.Site()

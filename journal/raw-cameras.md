@@ -46,3 +46,10 @@ quality, which would have driven a robot once for each step down. So raw picture
 
 It falls only if the operator sets `least_quality`, since Leash cannot know what a model tolerates. The relay says in each echo whether the robot's cell is rationed. A robot that is alone in its cell is never rationed, so the robot also
 judges by how long its own frames take.
+
+Real robots on 59 kB frames, with a 150 ms model that asks for 0.5 m/s, behind one `tc` limit. Each is one run of 25 s, on a busy machine.
+
+| robots and link | quality 80 throughout | `least_quality = 30` |
+| --- | --- | --- |
+| one, at 2 Mbit/s | 0.03 m/s | 0.50 m/s |
+| three in a cell, at 6 Mbit/s | 0.11 m/s | 0.43 m/s |

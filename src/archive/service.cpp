@@ -14,6 +14,7 @@
 #include "host/common_config.h"
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
+#include "log/clips.h"
 
 namespace leash::archive {
 namespace {
@@ -176,6 +177,15 @@ class Service::Sessions {
       taken_today_.clear();
     }
     std::uint64_t& taken = taken_today_[keyring_for(claim).site.name + " " + claim.identity.name];
+    // Clips must not use up what the robot needs for its records.
+    if (log::parse_clip({request.offer().name()})) {
+      if (2 * taken > config_.bytes_per_robot_day) {
+        return fail("it has sent half of max_gb_per_robot_day, and the rest is kept for records");
+      }
+      taken += request.offer().part().offset() == 0 ? kBytesPerOffer : 0;
+      taken += std::max(request.offer().part().bytes().size(), retention::kPieceBytes);
+      return {};
+    }
     taken += request.offer().sha256().empty() ? request.piece().size() : kBytesPerOffer;
     if (request.offer().has_part()) taken += kBytesPerOffer + request.offer().part().bytes().size();
     if (taken > config_.bytes_per_robot_day) return fail("it has sent max_gb_per_robot_day");

@@ -11,7 +11,7 @@
 namespace leash::retention {
 namespace {
 
-// The budget of this long can be saved up: 100 MB by default, or nine clips of 24 kB frames.
+// The budget of this long can be saved up: 100 MB by default, or eight clips of 24 kB frames.
 constexpr Duration kAllowanceSpan = 6h;
 constexpr Duration kClipWritePeriod = 1s;
 constexpr Duration kLastFrameComesWithin = 1s;
@@ -41,10 +41,22 @@ Clipper::Clipper(io::Disk& disk, BootId boot, ClipSettings settings, Instant now
       shelf_(disk, boot, settings.disk_bytes),
       allowance_(accrued(settings, kAllowanceSpan)),
       allowed_at_(now) {
+  WallTime last;
+  const auto pass_to = [&](WallTime time) {
+    accrue(std::chrono::abs(time - std::exchange(last, time)));
+  };
   for (const log::ClipFile& clip : log::list_clips(disk).value_or(std::vector<log::ClipFile>())) {
-    if (std::chrono::abs(wall - clip.made) > kAllowanceSpan) continue;
-    allowance_ = std::max(0.0, allowance_ - static_cast<double>(clip.bytes));
+    pass_to(clip.made);
+    const std::uint64_t syncs = clip.bytes / kSyncBytes + 1;
+    allowance_ -= static_cast<double>(clip.bytes + syncs * log::kBytesForSync);
   }
+  pass_to(wall);
+  // A clock that starts afresh at each boot must not keep a mark from its clip.
+  allowance_ = std::max(0.0, allowance_);
+}
+
+void Clipper::accrue(Duration time) {
+  allowance_ = std::min(accrued(settings_, kAllowanceSpan), allowance_ + accrued(settings_, time));
 }
 
 void Clipper::add(Shot shot) {
@@ -66,10 +78,8 @@ void Clipper::add(Shot shot) {
 }
 
 Result<> Clipper::begin(const Incident& incident) {
-  const double most = accrued(settings_, kAllowanceSpan);
-  const Duration passed = incident.at - std::exchange(allowed_at_, incident.at);
-  allowance_ = std::min(most, allowance_ + accrued(settings_, passed));
-  if (allowance_ < (incident.is_mark ? 0 : most / 2)) {
+  accrue(incident.at - std::exchange(allowed_at_, incident.at));
+  if (allowance_ < (incident.is_mark ? 0 : accrued(settings_, kAllowanceSpan) / 2)) {
     return fail("{}clips_gb_a_day is spent for now",
                 incident.is_mark ? "" : "the half that halts may use of ");
   }

@@ -57,6 +57,7 @@ class Clipper {
   Result<bool> write_some(Instant now, WallTime wall, bool ending = false);
 
  private:
+  void accrue(Duration time);
   [[nodiscard]] bool owes_a_frame() const;
   [[nodiscard]] bool owes_a_whole_write() const;
   Shot take_oldest();

@@ -28,7 +28,7 @@ struct CustodySettings {
   double bytes_per_s = 64'000;
   std::chrono::days keep{};
   std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
-  // Images are left out to keep within this. Without a budget they wear the card by up to 22 GB a
+  // Images are left out to keep within this. Without a budget they wear the card by up to 33 GB a
   // day. There is none by default, since an incident may need any one image. Set one on an SD card
   // (journal/bugs/card-wear-understated.md).
   double image_bytes_a_day = HUGE_VAL;

@@ -107,13 +107,19 @@ class RobotHostTest : public testing::Test {
       EXPECT_EQ(image.jpeg(), image_of(static_cast<int>(image.frame())));
       kept.add(FrameNumber{image.frame()});
     };
+    if (raw) {
+      options.keep_image = {};
+      options.film = [this](const retention::Shot& shot) {
+        ++(shot.image.has_request() ? sent_raw : shot.raws.empty() ? encoded_in_vain : left_raw);
+      };
+    }
     robot_.emplace(loop_, network_, disk, base, options, warn_);
     network_.drive(*robot_);
     ASSERT_TRUE(robot_->tasks().replace({TaskId{1}, "go"}));
     camera_.emplace(loop_, [this, camera_delay, frame_period] {
       const Instant captured = loop_.clock().now() - camera_delay;
       captures.add(captured);
-      robot_->control()->add_frame(captured, image_of(++frames_), {});
+      robot_->control()->add_frame(captured, image_of(++frames_), {}, raw);
       camera_->set(loop_.clock().now() + frame_period);
     });
     camera_->set(loop_.clock().now());
@@ -142,6 +148,10 @@ class RobotHostTest : public testing::Test {
     return warnings.any([&](const std::string& text) { return text.find(of) != text.npos; });
   }
 
+  jpeg::SharedRaw raw;
+  std::atomic<int> sent_raw = 0;
+  std::atomic<int> encoded_in_vain = 0;
+  std::atomic<int> left_raw = 0;
   test::Site site{2};
   RecordingBase base;
   StallingDisk disk{site.folder() / "log"};
@@ -162,6 +172,14 @@ class RobotHostTest : public testing::Test {
   int frames_ = 0;
   std::thread thread_;
 };
+
+TEST_F(RobotHostTest, EncodesOnlyTheRawFramesThatAreAskedFor) {
+  raw = jpeg::take_pixels(Pixels("four", 4, 2, 2, PixelFormat::kMono8)).value();
+  start();
+  ASSERT_TRUE(drives());
+  ASSERT_TRUE(eventually([&] { return sent_raw > 1 && left_raw > 20; }));
+  EXPECT_LT(encoded_in_vain, 10);
+}
 
 TEST_F(RobotHostTest, DrivesThenShutsDownAtRestWithEveryCommandLogged) {
   start();

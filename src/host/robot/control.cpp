@@ -47,6 +47,7 @@ void Control::enter(const Event& event) {
       robot_->pilot().set_restraints(options_.standing(true));
     }
     robot_->pilot().on_report(board_.now(), report);
+    recorder_.watch(board_.now(), robot_->pilot());
     if (obedience_) {
       obedience_->on_report(report, report.local_stop && options_.stop_reason &&
                                         log::is_base_fault(options_.stop_reason()));

@@ -54,6 +54,7 @@ struct RobotOptions {
   std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
   std::function<void(log::Image)> keep_image;              // Of each admitted plan.
   Recorder::Film film;                                     // Each frame.
+  Recorder::OnHalt on_halt;                                // That is worth a clip.
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
@@ -139,7 +140,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   PastImages past_images_;
   Cameras cameras_;
   FrameEncoder encoder_{options_.pixels};
-  Recorder recorder_{options_.keep_image, options_.film};
+  Recorder recorder_{options_.keep_image, options_.film, options_.on_halt};
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   Tasks tasks_;
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.

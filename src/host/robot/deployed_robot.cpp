@@ -19,14 +19,6 @@ namespace {
 constexpr std::size_t kMaxNoteBytes = 200;
 constexpr io::Rate kMarkRate{.interval = 1s, .burst = 20};
 
-// A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
-bool is_incident(const RobotStatus& status) {
-  using log::Hindrance;
-  if (status.hindrance == Hindrance::CAMERA_SILENT) return status.motion == wire::HALTED;
-  return status.hindrance != Hindrance::NONE && status.hindrance != Hindrance::HELD &&
-         status.hindrance != Hindrance::LOG_FAILED && status.hindrance != Hindrance::LOG_STALLED;
-}
-
 // A robot that may not start leaves no boot in its log, and sends its base nothing.
 std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
   if (config.require_real_time && !may_run_urgently()) {
@@ -135,7 +127,6 @@ void DeployedRobot::post_image(std::size_t bytes, std::function<void()> take) {
 }
 
 bool DeployedRobot::clean(const std::string& camera, Instant captured, Picture& picture) {
-  has_had_image_ = true;
   const auto filter = filters_.find(camera);
   if (filter == filters_.end()) return true;  // The host refuses it, by name.
   // A loop that runs faster than its camera hands each frame over twice, which is no fault.
@@ -235,6 +226,10 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   if (config.custody.clips.disk_bytes > 0) {
     options.film = [this](retention::Shot shot) { custodian_.film(std::move(shot)); };
+    options.on_halt = [this](log::Hindrance::Reason why) {
+      custodian_.keep_clip({loop_.clock().now(), loop_.clock().wall(),
+                            fmt::format("halted: {}", log::describe(why))});
+    };
   }
   options.tracker = &tracker_;
   options.on_syncing_done = [this](bool syncing) {
@@ -260,11 +255,7 @@ void DeployedRobot::on_status(const RobotStatus& status) {
                               static_cast<std::uint32_t>(status.epoch)));
   }
   motion_ = status.motion;
-  if (hindrance_.exchange(status.hindrance) != status.hindrance && is_incident(status) &&
-      has_had_image_ && !ending_) {
-    custodian_.keep_clip({loop_.clock().now(), loop_.clock().wall(),
-                          fmt::format("halted: {}", log::describe(status.hindrance))});
-  }
+  hindrance_ = status.hindrance;
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
   if (std::exchange(told_halt_, halt) == halt || ending_) return;
   if (halt == log::Hindrance::NONE) return voice_.inform("no longer halted");

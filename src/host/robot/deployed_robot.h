@@ -119,7 +119,6 @@ class DeployedRobot {
   // Each one's bytes, and what hands it to the Control.
   std::deque<std::pair<std::size_t, std::function<void()>>> images_;
   std::size_t image_bytes_ = 0;
-  bool has_had_image_ = false;
   io::TokenBucket marks_;
   Tracker tracker_;
   std::mutex pin_mutex_;

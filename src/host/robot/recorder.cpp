@@ -51,6 +51,22 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
   if (sent) add_rest_of_request(robot, frame, *image.mutable_request());
   if (sent && keep_image_) sent_.push_back(shot);
   if (film_) film_(std::move(shot));
+  watch(now, pilot);  // No report comes while the motor loop is stuck.
+  has_filmed_ = true;
+}
+
+// A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
+void Recorder::watch(Instant now, const robot::Pilot& pilot) {
+  using log::Hindrance;
+  if (!on_halt_) return;
+  const Hindrance::Reason why = pilot.own_hindrance(now);
+  if (std::exchange(hindrance_, why) == why || !has_filmed_) return;
+  if (why == Hindrance::NONE || why == Hindrance::HELD || why == Hindrance::LOG_FAILED ||
+      why == Hindrance::LOG_STALLED ||
+      (why == Hindrance::CAMERA_SILENT && pilot.motion(now) != wire::HALTED)) {
+    return;
+  }
+  on_halt_(why);
 }
 
 void Recorder::on_admitted(std::uint64_t frame) {

@@ -16,20 +16,26 @@ class Recorder {
  public:
   using KeepImage = std::function<void(log::Image)>;
   using Film = std::function<void(retention::Shot)>;
+  using OnHalt = std::function<void(log::Hindrance::Reason)>;
 
-  // Either may be empty.
-  Recorder(KeepImage keep_image, Film film)
-      : keep_image_(std::move(keep_image)), film_(std::move(film)) {}
+  // Any may be empty.
+  Recorder(KeepImage keep_image, Film film, OnHalt on_halt)
+      : keep_image_(std::move(keep_image)), film_(std::move(film)), on_halt_(std::move(on_halt)) {}
 
   // Straight after Robot::on_frame(). `raws` are as in retention::Shot.
   void on_frame(Instant now, WallTime wall, const robot::Robot& robot,
                 const robot::CameraFrame& frame, std::vector<jpeg::SharedRaw> raws, bool sent);
+  // After each tick's report, since a bumper's press may last only one.
+  void watch(Instant now, const robot::Pilot& pilot);
   void on_admitted(std::uint64_t frame);
   [[nodiscard]] bool is_on() const { return keep_image_ || film_; }
 
  private:
   KeepImage keep_image_;
   Film film_;
+  OnHalt on_halt_;
+  log::Hindrance::Reason hindrance_ = log::Hindrance::NONE;
+  bool has_filmed_ = false;
   std::deque<retention::Shot> sent_;  // Those that plans may still come from, oldest first.
   std::uint64_t goal_digest_ = 0;
   std::shared_ptr<const std::string> goal_;

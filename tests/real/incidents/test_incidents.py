@@ -129,6 +129,15 @@ def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archiv
     assert frames_in(site.folder / "frames")
 
 
+def test_the_briefest_press_of_a_parked_robots_stop_keeps_a_clip_and_a_hold_none(site, archive):
+    robot = site.robot("", FACING, log="keep_days = 1")
+    assert wait_for(lambda: robot.do("frames") > 15, 20)
+    robot.do("robot.set_hold(True); time.sleep(0.3)")
+    robot.do("robot.set_local_stop(True); robot.set_local_stop(False)")
+    assert wait_for(lambda: "local stop" in clips(site, robot.log), 20)
+    assert not re.search("hold|held", clips(site, robot.log))
+
+
 def test_a_robot_that_keeps_no_images_keeps_no_clips(site, archive):
     robot = site.robot().drives()
     robot.do("robot.mark('private')")
@@ -152,3 +161,23 @@ def test_the_example_makes_a_table_for_training(site, archive):
     steps = sorted(abs(row["action"][0][0] - row["state"][3]) for row in rows)
     assert len(rows) > 20 and steps[len(rows) * 3 // 4] <= 0.3
     assert max(row["action"][4][0] for row in rows) == 0.5
+
+
+def test_a_clip_that_cannot_be_written_costs_no_plans_and_bounded_memory(site, archive):
+    def megabytes():
+        status = Path(f"/proc/{robot.process.pid}/status").read_text()
+        return int(status.split("RssAnon:")[1].split()[0]) / 1000
+
+    run("gcc", "-shared", "-fPIC", Path(__file__).parent / "stuck_clip.c", "-o", "stuck.so",
+        cwd=site.folder)
+    stuck = site.write("stuck", "")
+    robot = site.robot(setup=FACING.replace("(120, 160)", "(2000, 2000)"), log="keep_days = 1",
+                       prefix=["env", "LD_PRELOAD=./stuck.so"]).drives()
+    robot.do("robot.mark()")
+    assert wait_for(lambda: "frames from" in clips(site, robot.log), 20)
+    written, before, frames = clips(site, robot.log), megabytes(), robot.do("frames")
+    assert wait_for(lambda: robot.do("frames") > frames + 75, 30)  # They are 300 MB.
+    robot.drives(1)
+    assert clips(site, robot.log) == written and megabytes() < before + 170
+    stuck.unlink()
+    assert wait_for(lambda: clips(site, robot.log) != written, 20)

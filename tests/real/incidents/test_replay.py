@@ -22,6 +22,9 @@ image = { width = 16, height = 16, frames = 2 }
 views = [{ camera = "wrist", name = "wrist", width = 16, height = 16 }]
 goal = { name = "goal", width = 16, height = 16 }
 seed.name = "seed"
+committed.name = "committed"
+delay.name = "delay"
+limits.name = "limits"
 """
 
 
