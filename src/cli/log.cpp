@@ -264,10 +264,13 @@ Result<Exit> list_clips(const LogFlags& arguments) {
   const std::vector<fs::path> folders = logs_among(arguments.folders);
   const log::Window window = TRY(read_window(folders, arguments.from, arguments.to));
   log::Findings findings;
+  std::ostringstream list;
   for (const fs::path& folder : folders) {
     const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
-    findings.add(TRY(log::show_clips(*disk, window, std::cout)));
+    findings.add(TRY(log::show_clips(*disk, window, list)));
   }
+  std::cout << (list.str().empty() ? "No clip is here, though a robot may still be sending one\n"
+                                   : list.str());
   return flush(std::cout, "the output").map([&] { return exit_after(findings); });
 }
 

@@ -18,7 +18,7 @@ using NodeAction = std::type_identity_t<std::function<Result<Exit>(const Config&
 template <typename Config>
 CLI::App& add_node_command(
     CLI::App& app, const std::string& node, const std::string& summary,
-    Config (*read)(config::Table), NodeAction<Config> run, NodeAction<Config> show,
+    Config (*read)(config::Table), const NodeAction<Config>& run, const NodeAction<Config>& show,
     const std::string& check_summary = "Show what the config says, and exit") {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto check = std::make_shared<bool>();

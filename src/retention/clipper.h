@@ -26,6 +26,7 @@ struct Shot {
   // Empty, or one for each camera, the main one first. Where one is not null, it has no JPEG yet.
   std::vector<jpeg::SharedRaw> raws;
   std::shared_ptr<const std::string> goal;  // May be null.
+  bool short_of_air = false;                // The robot's radio was, at the time.
 
   // About the memory that it takes, without the goal.
   [[nodiscard]] std::size_t bytes() const;

@@ -32,6 +32,10 @@ constexpr double kWarnAtHours = 48;
 constexpr int kDaysBesideArchive = 7;
 // What an exit gives to clips, once to write them and once to send them.
 constexpr Duration kClipsAtExit = 2s;
+// After a stop of a whole site, every robot has a clip. While the radio is short they go so many
+// times slower, and so leave it to frames.
+constexpr int kClipsSlowBy = 20;
+constexpr Duration kAirStaysShort = 30s;
 
 // Clips take their wear out of the images' budget, so that one figure still bounds all pictures.
 void read_clip_settings(config::Table log, CustodySettings& settings) {
@@ -167,6 +171,7 @@ void Custodian::keep_image(log::Image image) {
 }
 
 void Custodian::film(Shot shot) {
+  if (shot.short_of_air) air_short_until_ = shot.captured + kAirStaysShort;
   if (clips_) clips_->add(std::move(shot));
 }
 
@@ -256,17 +261,21 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   }
 }
 
-// For one period at most, so that the log's next records never wait for a whole clip.
+// For one period at most, so that the log's next records never wait for a whole clip. True if the
+// next call should follow at once.
 bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last) {
   if (is_last && clips_) clips_->await_end(kClipsAtExit);
-  const Instant until = io::system_clock().now() + (is_last ? kClipsAtExit : settings_.period);
+  const Instant start = io::system_clock().now();
+  const auto air_is_short = [&] { return start < air_short_until_.load(); };
   const Result<bool> has_more = sender.run(link, [&] {
+    const Duration turn =
+        is_last ? kClipsAtExit : settings_.period / (air_is_short() ? kClipsSlowBy : 1);
     const std::lock_guard lock(mutex_);
-    return io::system_clock().now() < until && (is_last || phase_ == Phase::kRunning);
+    return io::system_clock().now() < start + turn && (is_last || phase_ == Phase::kRunning);
   });
   if (!has_more) warn("a clip is not in the archive: " + has_more.error().message);
   if (is_last && has_more.value_or(false)) warn("a clip stays on the robot until its next start");
-  return has_more.value_or(false);
+  return has_more.value_or(false) && !air_is_short();
 }
 
 void Custodian::warn(const std::string& sentence) {

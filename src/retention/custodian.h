@@ -1,6 +1,7 @@
 // All that a robot does with its log besides writing it: images, clips, the archive, and deleting.
 #pragma once
 
+#include <atomic>
 #include <cmath>
 #include <condition_variable>
 #include <cstdint>
@@ -88,6 +89,7 @@ class Custodian {
   io::NodeKey key_;
   io::Warnings warnings_;
 
+  std::atomic<Instant> air_short_until_ = Instant::min();
   std::unique_ptr<ClipThread> clips_;
   std::jthread image_thread_;
   std::jthread segment_thread_;

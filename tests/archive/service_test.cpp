@@ -104,6 +104,24 @@ TEST_F(Archive, ACustodianGivesTheRingsRoomToTheLogThoughNoImageComes) {
   EXPECT_TRUE(files_of(disk) == written);
 }
 
+TEST_F(Archive, ClipsFollowTheLogAndGoFarSlowerWhileTheRadioIsShort) {
+  const std::string clip = "0000000001-0000000000000004-0000000001.leashclip";
+  log::rig::put(disk, "draft", std::string(300'000, 'x'));
+  start();
+  const Instant began = io::system_clock().now();
+  Custodian custodian(
+      disk, BootId{4},
+      {.archive = address, .bytes_per_s = 1e6, .keep = std::chrono::days(30), .period = 500ms}, key,
+      [](const std::string&) {});
+  custodian.film({.captured = began, .short_of_air = true});
+  ASSERT_TRUE(disk.rename("draft", clip));
+  const auto has_come = [&] { return exists(config.folder / "pickers:7" / clip); };
+  for (int i = 0; i < 6000 && !has_come(); ++i) std::this_thread::sleep_for(10ms);
+  ASSERT_TRUE(has_come());
+  EXPECT_GT(io::system_clock().now() - began, 1200ms);
+  EXPECT_TRUE(exists(config.folder / "pickers:7" / log::segment_name(3, BootId{3})));
+}
+
 TEST_F(Archive, ListensOnAKernelThatHasNoIpv6) {
   config.listen = "[::]:0";
   bool filtered = false;

@@ -33,7 +33,7 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
   if (std::exchange(goal_digest_, pilot.goal_digest()) != pilot.goal_digest()) {
     goal_ = std::make_shared<const std::string>(pilot.goal_image());
   }
-  retention::Shot shot{frame.captured, {}, std::move(raws), goal_};
+  retention::Shot shot{frame.captured, {}, std::move(raws), goal_, robot.is_short_of_air()};
   log::Image& image = shot.image;
   image.set_boot(static_cast<std::uint64_t>(pilot.settings().boot));
   image.set_frame(static_cast<std::uint64_t>(frame.number));

@@ -116,7 +116,8 @@ class MomentFinder final : public DatedVisitor {
     }
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
         record.has_refusals() || record.has_missed() || record.has_end() || record.has_done() ||
-        record.has_pin() || record.has_orders() || record.has_speed_limit()) {
+        record.has_pin() || record.has_orders() || record.has_speed_limit() ||
+        record.has_marked()) {
       add_event({time, describe(record, boot())});
     }
   }
