@@ -55,6 +55,12 @@ def _could_shorten(robot: Robot) -> Iterator[bool]:
         if last.source != "brake":
             ramp_us = max(time_needed_us(speed, 0, axis, 0) for speed, _, axis in axes)
             spare_us = min(TICK_US, STOP_US - robot.limits.timeout_us - ramp_us - 1)
+            eases = row.source == "brake" and robot.limits.stop_within_m > 0 and not (
+                quarters_short(robot, last, row)) and any(
+                abs(speed) > abs(braked(before, TICK_US, axis)) + ROUNDING
+                for before, speed, axis in axes)
+            if eases and not robot.limits.timeout_us:  # It is planned with half a tick to spare.
+                spare_us = min(spare_us, TICK_US / 2)
             spare = int(spare_us * QUARTERS / TICK_US)
         quarters = quarters_short(robot, last, row)
         spare -= quarters
