@@ -21,11 +21,16 @@ The other design was to take the round trip off the longest wait. It was not bui
 ## The same at a lease's ends
 
 Search seed 3310936 lost a tick to a stall of 8.7 ms, on a round trip of 6 ms. A schedule left 14 ms before the age limit, and before an eased lease's
-expiry. That is a stall and 2 ms of link, and a keeper's link may take 8. Both margins are now a whole tick on a keeper.
+expiry. That is a stall and 2 ms of link, and a keeper's link may take 8. The first margin is now a whole tick on a keeper.
 `AShortStallCostsNoTickOnAKeepersSlowLinkAtEitherEndOfALease` loses six ticks without that.
 
-With 100 keepers on 25 servers of 350 ms, it costs nothing at the defaults, 1.5% at an expiry of 1,500 ms, and 14% with an eased stop at 500 ms. A margin
-that followed the measured round trip would win most of that back on a quick link, but a lease's length would then vary while the robot runs.
+With 100 keepers on 25 servers of 350 ms, it costs nothing at the defaults, and 1.5% at an expiry of 1,500 ms.
+
+A whole tick before an eased lease's expiry was tried too, and cost 14% at 500 ms. In its place, a keeper takes any command until its tick's end, even once it has begun to brake.
+It slews, so that jerks nothing. Eased steps have a kind of frame of their own, for which no wheel speeds up. That costs no metres.
+
+A first command that had to wait for its step still lost its tick near the age limit: a wait of 4 ms, a stall and the round trip did not fit in 20. On every base, the
+check for age now counts from the end of that wait. `AShortStallCostsAKeeperOnASlowLinkNoTick` loses a tick without that.
 
 Five of 400 drawn fleets then lost a tick to stalls of 11.7 to 11.9 ms, on a round trip of exactly 8 ms. The allowance for the clocks' drift takes
 about 0.3 ms, so the robot now warns of a round trip from 7.7 ms.

@@ -70,7 +70,11 @@ bool Pacer::is_too_old(const Schedule& schedule, Instant now) const {
 }
 
 bool Pacer::has_time_to_start(const Schedule& schedule, Instant now) const {
-  return arrives_in_time(now, schedule.margins.lapse) && !is_too_soon(now, schedule.at(tick_));
+  const Velocity first = schedule.at(tick_);
+  // After any wait for its step, a stall and a keeper's round trip must fit before the age limit.
+  const Duration round_trip = limits_.base.is_keeper() ? kLongestWait : 0ms;
+  if (allowed_at(first) + round_trip > fresh_until(schedule, true)) return false;
+  return arrives_in_time(now, schedule.margins.lapse) && !is_too_soon(now, first);
 }
 
 // A lease's last command must leave time for a stall, and then for a step of the brake.
@@ -195,6 +199,8 @@ Instant Pacer::accept_by(const Lease& lease, const Command& next, const Report& 
   const bool starts = report.started;
   const Instant by = std::min(stale_after(limits_, lease.running(), next, starts), next_tick_at());
   if (last_.velocity == Velocity{} || lease.blends_on(tick_)) return by;
+  // A keeper that has begun to brake slews up to a plan's command, and never up to an eased one.
+  if (limits_.base.is_keeper()) return by;
   // A step from a rise that the base never got may be no slower than what it holds.
   if (!lease.follows_schedule(tick_) && !report.sent_late)
     return std::min(by, holds_until_ + kTickPeriod - quarters * kQuarter);

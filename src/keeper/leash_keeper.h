@@ -34,8 +34,9 @@ enum {
 #define LEASH_KEEPER_LONGEST_US 45000L
 
 /* A frame's first byte is the version times 16, plus one of these. LEASH_RUN_OUT is a command that
- * sets no speeds: those of the command before it last until their own deadline. */
-enum { LEASH_HELLO = 1, LEASH_COMMAND, LEASH_LIMITS, LEASH_REPORT, LEASH_RUN_OUT };
+ * sets no speeds: those of the command before it last until their own deadline. LEASH_EASE is a
+ * command that never speeds a wheel up, even if the brake has begun. */
+enum { LEASH_HELLO = 1, LEASH_COMMAND, LEASH_LIMITS, LEASH_REPORT, LEASH_RUN_OUT, LEASH_EASE };
 /* Each one's bytes, without the CRC. */
 enum { LEASH_COMMAND_BYTES = 29, LEASH_LIMITS_BYTES = 31, LEASH_REPORT_BYTES = 40 };
 
@@ -230,6 +231,11 @@ static inline uint8_t leash_ms_to_rise(const struct leash_axis* axis) {
   return (uint8_t)(ms < 0xFF ? ms : 0xFF);
 }
 
+static inline void leash_forbid_rise(struct leash_axis* axis) {
+  const int64_t least = axis->speed < 0 ? axis->speed : 0, most = axis->speed - least;
+  axis->target = axis->target < least ? least : axis->target > most ? most : axis->target;
+}
+
 static inline enum leash_verdict leash_take(struct leash_keeper* keeper, int kind,
                                             const uint8_t* at) {
   const int64_t linear = (int32_t)leash_get(&at, 4), angular = (int32_t)leash_get(&at, 4);
@@ -246,6 +252,10 @@ static inline enum leash_verdict leash_take(struct leash_keeper* keeper, int kin
   keeper->drives_until = valid_until;
   keeper->linear.target = linear * 1000000;
   keeper->angular.target = angular * 1000000;
+  if (kind == LEASH_EASE) {
+    leash_forbid_rise(&keeper->linear);
+    leash_forbid_rise(&keeper->angular);
+  }
   const uint8_t v = leash_ms_to_rise(&keeper->linear), w = leash_ms_to_rise(&keeper->angular);
   keeper->behind_ms = v > w ? v : w;
   return LEASH_TAKEN;
@@ -276,7 +286,8 @@ static inline bool leash_keeper_receive(struct leash_keeper* keeper, uint32_t no
   enum leash_verdict verdict = LEASH_UNKNOWN;
   if (size < 0) {
     verdict = LEASH_DAMAGED;
-  } else if ((kind == LEASH_COMMAND || kind == LEASH_RUN_OUT) && size == LEASH_COMMAND_BYTES) {
+  } else if ((kind == LEASH_COMMAND || kind == LEASH_RUN_OUT || kind == LEASH_EASE) &&
+             size == LEASH_COMMAND_BYTES) {
     leash_advance(keeper, now);
     verdict = leash_hear(keeper, kind, keeper->reader.bytes + 2);
   } else if (keeper->reader.bytes[1] % 16 == LEASH_HELLO) { /* Of any version. */

@@ -33,6 +33,11 @@ Velocity target_of(const guard::Command& command) {
   return command.source == guard::Source::kPlan || command.eases ? command.velocity : Velocity{};
 }
 
+int kind_of(const guard::Command& command) {
+  if (command.runs_out) return LEASH_RUN_OUT;
+  return command.eases ? LEASH_EASE : LEASH_COMMAND;
+}
+
 bool agree(const leash_limits& keeper, const guard::Limits& config) {
   return leash_limits_are_sound(&keeper) &&
          std::ranges::all_of(pair_limits(keeper, config), &LimitPair::agrees);
@@ -188,8 +193,7 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
     boot_->may_move_until = std::max(boot_->may_move_until, accept_by);
   }
   Frame frame;
-  std::uint8_t* at =
-      leash_open(frame.bytes.data(), command.runs_out ? LEASH_RUN_OUT : LEASH_COMMAND);
+  std::uint8_t* at = leash_open(frame.bytes.data(), kind_of(command));
   for (const std::uint32_t field : {boot_->id, board_, number_}) leash_put(&at, field, 4);
   leash_put(&at, static_cast<std::uint32_t>(target.linear_um_s), 4);
   leash_put(&at, static_cast<std::uint32_t>(target.angular_urad_s), 4);

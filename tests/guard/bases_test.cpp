@@ -102,6 +102,8 @@ TEST(Keeper, NoLeaseRunsOutOverASpeedLimitOrIntoAnEase) {
   EXPECT_FALSE(ending(eased, 15ms).runs_out);
 }
 
+TEST(Keeper, AStallAndTheLinkFitBeforeTheAgeLimit) { EXPECT_EQ(start_margin(kOnKeeper), 20ms); }
+
 // A lease rises from rest on ticks 1 to 10, and expires 5 ms into the next.
 class Gap : public testing::Test {
  protected:
@@ -211,11 +213,26 @@ struct LongGap : Gap {
 };
 
 TEST_F(LongGap, ATickThatWasPutOffStartsNoPlanPastItsAgeLimit) {
-  give(2, 10, kGrid.start_of(11) + 1ms);
+  give(2, 10, kGrid.start_of(11) + 4700us);
+  EXPECT_FALSE(Guard(guard_)
+                   .tick(kGrid.start_of(10), {}, {.steps_from = kGrid.start_of(9) + 5001us})
+                   .started)
+      << "a stall could cost the tick";
   const Report report =
       guard_.tick(kGrid.start_of(10) + 5ms, {}, {.steps_from = kGrid.start_of(9) + 5ms});
   ASSERT_TRUE(report.started);
-  EXPECT_EQ(report.command.value().accept_by, kGrid.start_of(11) + 1ms);
+  EXPECT_EQ(report.command.value().accept_by, kGrid.start_of(11) + 4700us);
+}
+
+struct EasedGap : Gap {
+  EasedGap() : Gap({.expire_after = 510ms, .base = kOnKeeper.base, .stop_within_um = 150'000}) {}
+};
+
+TEST_F(EasedGap, AKeeperTakesTheFirstEasedStepEvenAfterTheExpiry) {
+  EXPECT_EQ(tick().valid_until, kGrid.start_of(11) + 15ms);
+  const Command first = tick();
+  EXPECT_TRUE(first.eases);
+  EXPECT_EQ(first.accept_by, kGrid.start_of(12));
 }
 
 struct StampedGap : Gap {

@@ -121,6 +121,21 @@ TEST_F(KeeperLink, ARunOutKeepsThePlansCommandUntilItsOwnDeadlineAndNoLonger) {
   EXPECT_NEAR(wheels().linear_um_s, 425'000, 500);
 }
 
+TEST_F(KeeperLink, AnEasedStepSlowsTheWheelsAndNeverSpeedsThemUp) {
+  talk(21ms);
+  drive({300'000, -300'000}, 20);
+  const auto ease = [&](Velocity to) {
+    guard::Command step = plan(to);
+    step.source = guard::Source::kBrake;
+    step.eases = true;
+    EXPECT_TRUE(hear(link.command(now, step).value()));
+    talk(kTickPeriod);
+    return wheels();
+  };
+  EXPECT_EQ(ease({290'000, -350'000}), (Velocity{290'000, -300'000}));
+  EXPECT_EQ(ease({295'000, -280'000}), (Velocity{290'000, -280'000}));
+}
+
 TEST_F(KeeperLink, TheWheelsAreBehindByWhatAPlansLastTickFound) {
   talk(21ms);
   drive({45'000, 30'000}, 1);

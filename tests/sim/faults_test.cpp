@@ -257,6 +257,22 @@ TEST(Sim, AFrozenWriteStartsNoOldPlanOnABaseThatReadsStamps) {
   EXPECT_GT(run.fresh_share_in(20), 0);
 }
 
+TEST(Sim, AShortStallCostsAKeeperOnASlowLinkNoTick) {
+  for (const auto& [limits, median_ms] :
+       {std::pair{"stop_within_m = 0.1", 300}, {"expire_after_ms = 1000", 460}}) {
+    const Simulated run(fmt::format(R"(
+      duration_s = 10
+      limits.{}
+      robots = [{{count = 8, base = 'keeper', base_link_ms = 3, frame_kb = 4}}]
+      servers = [{{count = 30, median_ms = {}, sigma = 0.05}}]
+      faults = [{{kind = 'pause', target = 'pickers', at_step = 'sending', hold_ms = 11, at_s = 1}}]
+    )",
+                                    limits, median_ms));
+    EXPECT_EQ(run.report.verdict.missed_ticks, 0) << limits;
+    EXPECT_GT(run.report.metres, 10) << limits;
+  }
+}
+
 class Ambushed : public testing::TestWithParam<std::tuple<const char*, std::string_view>> {};
 
 TEST_P(Ambushed, NoPromiseBreaks) {

@@ -20,7 +20,7 @@ from .basics import ROOT, free_port, need, now, run, wait_for
 # `at` is no earlier than the truth, on the robot's clock. `taken` numbers a command, or is 0.
 Sample = collections.namedtuple("Sample", "at boot clock taken v w")
 Command = collections.namedtuple("Command", "sent boot number v w runs_out")
-COMMAND, REPORT, RUN_OUT, TRACED = 0x12, 0x14, 0x15, struct.Struct("<xIqIii")
+COMMAND, REPORT, RUN_OUT, EASE, TRACED = 0x12, 0x14, 0x15, 0x16, struct.Struct("<xIqIii")
 # For Site.robot().
 SETUP = """
 make_base = leash.keeper_base
@@ -99,7 +99,7 @@ class Firmware:
                 self.udp.sendto(frame, self.board)
 
     def _note(self, plain):
-        if len(plain) == 29 and plain[0] in (COMMAND, RUN_OUT):
+        if len(plain) == 29 and plain[0] in (COMMAND, RUN_OUT, EASE):
             boot, _, number, v, w = struct.unpack_from("<3I2i", plain, 1)
             self.is_copy = any(last[1:3] == (boot, number) for last in self.commands[-1:])
             if self.is_copy:
