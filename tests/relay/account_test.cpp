@@ -35,6 +35,18 @@ class AccountTest : public testing::Test {
   Account account_;
 };
 
+TEST_F(AccountTest, ATripsFirstMetreHasMoreToSpareWhereFewPlansSteerIt) {
+  const auto owed = [&](double plan_m) {
+    account_.owe_a_metre(plan_m);
+    return account_.to_go_m();
+  };
+  EXPECT_NEAR(owed(0.13), 1.13, 0.01);
+  EXPECT_NEAR(owed(0.6), 1.33, 0.01);
+  EXPECT_NEAR(owed(1.5), 1.38, 0.01);
+  advance(1s, 2000);
+  EXPECT_NEAR(owed(1.5), 1.03, 0.01);
+}
+
 TEST_F(AccountTest, AWaitEndsOnlyAWholeMetreFromWhereTheRobotStood) {
   advance(1s, 1900);
   account_.owe_a_metre();

@@ -13,6 +13,8 @@ namespace {
 // The robot's count is off by a little, and by most while it first turns round.
 constexpr double kMetre = 1.03;
 constexpr double kTurningM = 0.1;
+// After only a few long plans, it may still not face its goal.
+constexpr double kMostTurningM = 0.35;
 constexpr double kUnderWayM = 0.35;
 // In turns. Turning round or a bad spell costs a few, and must not put the next turn off.
 constexpr double kMostDebt = 5;
@@ -91,9 +93,10 @@ bool Account::hangs_again(Instant sent) const {
   return sent > first_hang_ && sent - kUsageLasts < last_hang_;
 }
 
-void Account::owe_a_metre() {
+void Account::owe_a_metre(double plan_m) {
+  const double turning_m = std::clamp(plan_m / 2, kTurningM, kMostTurningM);
   began_trip_ = !under_way();
-  owed_m_ = std::max(under_way() ? 0 : kTurningM, advanced_m_) + kMetre;
+  owed_m_ = std::max(under_way() ? 0 : turning_m, advanced_m_) + kMetre;
 }
 
 void Account::settle(Instant now, double over, double most_credit) {

@@ -34,7 +34,8 @@ class Account {
   [[nodiscard]] const Usage& usage() const { return usage_; }
 
   // A turn begins, and is to take the robot a metre further.
-  void owe_a_metre();
+  // One plan takes it `plan_m` at full speed.
+  void owe_a_metre(double plan_m = 0);
   // It loses the rest of that metre, and any head start for turning round.
   void waive_metre() {
     owed_m_ = 0;
