@@ -1,6 +1,6 @@
 # A pool of one slot spent 5% of its metres on proving batches that it never used
 
-Area: batches. Status: partly fixed.
+Area: batches. Status: fixed.
 
 **Found by** the search's `batching` trial of seed 28, once an unrelated change had drawn its timing anew. Over 24 seeds, 0.4.0 lost as much, and had passed by luck.
 
@@ -19,5 +19,13 @@ probably the trials that remain, since each stops the robots of a lone slot: see
 
 **Cost.** A model with a `batch_cost` over about 0.5 reaches large batches later, where small ones are of no use.
 
-**Open.** On seed 7720090, a 361 ms model with `batch_cost = 0.05` keeps 90% of single calls' metres from 12 to 42 s. It does so whether or not servers join early, and it passed
-before sizes were tried on made-up frames. The cause has not been traced. `tests/known-bugs/relay/slow-model-pays-for-proofs.py` shows it.
+## The opposite: useful batches were given up
+
+On seed 7720090, a 361 ms model with `batch_cost = 0.05` kept 86 to 90% of single calls' metres from 12 to 42 s. The trials were blamed, and were innocent.
+
+**Cause.** A server rests its trials for five minutes if a call of three rows would take over 450 ms. Two servers of eight judged that by a size that they had never run.
+The first guess is that each row adds a quarter, and two slow calls of two rows did not correct it. The pool was then split into a tier that batched, and one too small to use well.
+
+**Fix.** The rest needs a time that is too long by two standard deviations of the curve's own doubt.
+
+**Gain.** With `batch = 16`, that fleet drove 0.31 to 0.34 m per server-second, and now drives 0.38 to 0.40. Single calls drive 0.357. The seed is in `tools/checks/search`.
