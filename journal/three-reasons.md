@@ -33,10 +33,24 @@ In 40 s of `everyday`, `batching` and `cameras` on shared radios, robots moved 0
 | Counting a stand-in's whole round trip | A [nearer standby won by distance alone](bugs/nearer-relay-wins-race-of-frames.md). |
 | Twelve rounds at 50 ms, after the verdict that no frame arrives | A move took over 2 s. Rounds now begin when one frame has been missing for 700 ms. |
 
-One number from each relay, the speed that it would give this robot, was not built. A standby that makes no calls cannot know it, which is the cause of the stale verdicts.
+One number from each relay, the speed that it would give this robot, was not built. A standby that makes no calls cannot know it.
+
+## Better evidence for the same reasons
+
+Each needless move that was left came from a guess where a fact could be had.
+
+| reason | the guess | the fact that replaced it | result |
+| --- | --- | --- | --- |
+| dead | Three lost echoes are no chance. | [The link's measured loss](bugs/lossy-radio-moves-robots.md) | 76 moves became none |
+| dead | A frame holds heartbeats up for as long as the last one did. | The relay sends a receipt every 25 ms while a burst is arriving. | At 0.25 Mbit/s with fair queues, 73 moves in 100 s became none |
+| dead | A link that is silent for 1.3 s is lost. | No relay is heard, so the silence is the robot's own. It keeps the link for 4 s. | With roams of 2 s, 53 moves in 20 s became none |
+| better | An idle standby's path to the servers is the better one. | [The server says how long a request took to cross.](bugs/full-server-link-moves-fleet.md) | 3 to 5 moves each became 1 |
+| home | Broken or slow servers may have mended by now. | [The standby tries them with a sample frame.](bugs/stays-with-broken-servers.md) | no return until they have |
+
+In 30 s of `cameras`, the first three took 33 moves to 4. Receipts alone left two moves on the slow radio: the robot sent its next
+frame, or a stand-in, behind the one that was still crossing. Both now wait, and each receipt undoes a round that the primary has lost.
 
 ## What is left
 
-- With a tenth of all packets lost, 16 robots still left a sound relay six times in five minutes: four for silence, and two by the race of heartbeats.
-- Robots whose requests fill each relay's way to the server still move back and forth. They lose the race of heartbeats, through the relay's stated detour.
-- A robot now leaves broken servers for a single sound slot, but drives at 0.08 m/s there, and the open bug's bound is 0.1.
+- [A takeover is slow under heavy jitter.](bugs/slow-takeover-under-jitter.md)
+- A relay of 0.4.0 asks for no samples. A robot that left one as too slow, for a relay that hears other servers, stays away until its present relay fails it.

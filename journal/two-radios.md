@@ -49,4 +49,3 @@ A robot with one interface pays only for the [trial of marks](hostile-middles.md
 
 - A robot names one cell, so its relay books Wi-Fi air for frames that go by 5G.
 - The copies that time an idle radio are a sixteenth of the frames, and have no setting.
-- Status does not show that one of a robot's radios is down. Only the robot's own output does.

@@ -8,8 +8,7 @@ Area: relay choice. Status: fixed.
 **Cause,** from reading. The first relay tells its standby robots that they would be too late, by the pace of the spell. It gets no frames to
 probe with, no other relay calls that server, and the verdict never ages.
 
-**Not fixed,** and no mend was tried. If the verdict aged, robots would now and then try a relay whose servers really are too slow.
+**Fix.** At first, a robot that had to take turns stopped believing that verdict 10 to 15 s after it left. Now the standby
+[probes with sample frames](stays-with-broken-servers.md), so the verdict ends with the spell.
 
-**Test.** `tests/known-bugs/suites/standby-keeps-stale-pace.py`.
-
-**Fix, since the above was written.** A robot that has to take turns stops believing that verdict 10 to 15 s after it left: see [Three reasons to move](../three-reasons.md). The test is `Paths.RobotsReturnToAWideServerAfterItsSlowSpell`.
+**Test.** `Paths.RobotsReturnToAWideServerAfterItsSlowSpell`.

@@ -1,5 +1,7 @@
 # A robot stayed with a relay that heard only broken servers
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing the choice of relays. Each of two relays heard one server, and the standby's never gave a plan. After a blink
 moved a robot there, it stood, beside a sound relay and an idle server.
 
@@ -17,8 +19,8 @@ a server had idled counted as failure: `Paths.AndTheTimeForWhichThatServerIdledD
 **Test.** `Paths.ARobotReturnsFromARelayWhoseServersNeverAnswer`, `Paths.ARobotLeavesItsFirstRelayWhenOnlyAnotherHearsASoundServer*`.
 `Paths.BrokenServersThatAllRelaysHearMoveNobody` guards what must not change.
 
-**Cost.** Two fields in a relay's census, which 0.3.0 ignores. A robot that prefers the broken relay may try it again every 30 s. Where
-relays hear different servers and all are broken, robots may move as often. After a long fault, robots that left can miss the mend for up to 30 s.
+**Samples.** That verdict lapsed, so robots went back to find out, and stood for a second each time. They could also miss a mend for 30 s. A standby whose
+servers are broken or too slow now asks for copies of frames, and probes with those, so the verdict lasts as long as the fault. Leaving a broken relay
+sooner was tried first. It made each return cheaper, but failed both tests of a prompt return.
 
-**Still open.** A robot does not move if the sound relay hears only one slot, since to a robot a reach of none means unknown.
-`tests/known-bugs/suites/one-sound-slot-draws-nobody.py`.
+**Test.** `Paths.ARobotLeavesBrokenServersForASingleSoundSlot`, `Paths.SamplesKeepARobotFromBrokenServersAndShowTheirMend`.

@@ -36,6 +36,10 @@ constexpr double kClocksDrift = 5e-4;
 // A frame takes so many times its forecast, since other devices have their part of the air.
 constexpr double kRealAir = 1.3;
 constexpr double kFramesInAJam = 3;  // That one waits for, at least.
+// With equal air, a robot at a cell's edge would wait longest to drive away from there. So its part
+// grows by this power of how much slower than usual it sends.
+constexpr double kSlowerEarns = 0.3;
+constexpr double kMostSlower = 8;
 // Frames that meet collide and hold each other up, so a later frame is mostly the lesser harm. It
 // is less so for a robot that takes much of its cell, and calls too often to regain its speed.
 constexpr double kLaterCostsS = 3;
@@ -107,6 +111,12 @@ double sparest_calls(const RobotLink& robot) {
   return 1 / robot.prospect.options.front().sparest().period_s;
 }
 
+double weight_on_air(const RobotLink& robot) {
+  const double rate = 1e3 * robot.profile().radio().kbit_s();
+  const double slower = rate > 0 ? std::clamp(kUsualBitsEachS / rate, 1.0, kMostSlower) : 1;
+  return robot.weight() * std::pow(slower, kSlowerEarns);
+}
+
 double later_costs(const RobotLink& robot) {
   const double calls = robot.servable() ? sparest_calls(robot) : 0;
   return std::clamp(kLaterCostsS * robot.air.frame_s * calls * calls, kLeastLaterCosts,
@@ -121,9 +131,10 @@ struct Want {
   RobotLink* robot = nullptr;
   double cost = 0;  // Of a frame.
   double calls_each_s = 0;
+  double weight = robot->weight();
 
   [[nodiscard]] double load() const { return cost * calls_each_s; }
-  [[nodiscard]] double level() const { return load() / robot->weight(); }
+  [[nodiscard]] double level() const { return load() / weight; }
 };
 
 // Divides the room by weight. What a robot does not want of its part goes to the others. Returns
@@ -133,18 +144,18 @@ double ration(std::span<Want> wants, double room) {
   double weight = 0;
   for (const Want& want : wants) {
     wanted += want.load();
-    weight += want.robot->weight();
+    weight += want.weight;
   }
   if (wanted <= room) return wanted;
   std::ranges::stable_sort(wants, {}, &Want::level);
   for (const Want& want : wants.first(wants.size() - 1)) {
     if (want.level() > room / weight) break;
     room -= want.load();
-    weight -= want.robot->weight();
+    weight -= want.weight;
   }
   for (const Want& want : wants) {
     OnAir& air = want.robot->air;
-    air.calls_each_s = std::min(air.calls_each_s, room * want.robot->weight() / weight / want.cost);
+    air.calls_each_s = std::min(air.calls_each_s, room * want.weight / weight / want.cost);
     air.duty = std::min(1.0, air.calls_each_s / sparest_calls(*want.robot));
   }
   return wanted;
@@ -243,15 +254,16 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
         static_cast<int>(std::clamp(kLongestBurstS * line_.capacity() / mbit_of(robot), 1.0, 1e3));
     air.line_mbit = far_share_ * mbit_of(robot);
     if ((cell.air.limits() || line_.limits()) && robot.wanting(now) && robot.servable()) {
-      wants[&cell].push_back(
-          {&robot, air.frame_s, sparest_calls(robot) * shares.duty_by_slots(robot)});
+      wants[&cell].push_back({&robot, air.frame_s,
+                              sparest_calls(robot) * shares.duty_by_slots(robot),
+                              weight_on_air(robot)});
     }
   }
   std::vector<Want> of_line;
   for (const auto& [name, cell] : cells_) {
     cell->wanted = ration(wants[cell.get()], cell->air.room());
     cell->lack.update(cell->wanted, cell->air.room());
-    for (const auto& [robot, cost, calls_each_s] : wants[cell.get()]) {
+    for (const auto& [robot, cost, calls_each_s, weight] : wants[cell.get()]) {
       robot->air.rationed = cell->wanted > cell->air.room();
       of_line.push_back(
           {robot, robot->air.line_mbit, std::min(calls_each_s, robot->air.calls_each_s)});
