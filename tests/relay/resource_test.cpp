@@ -54,6 +54,22 @@ TEST(Resource, GrowsFarPastItsForecastOnlyIfFramesAreQuickerThanThat) {
   EXPECT_NEAR(cross(cell, now, 100, 1000, -0.03).first, 100, 1);
 }
 
+TEST(Resource, AFewSlowFramesCutTheCapacityOnlyOfARelayThatSeesMuchOfTheCell) {
+  for (const double share : {0.1, 1.0}) {
+    Resource cell(0.55);
+    cell.set_share(share);
+    Instant now;
+    for (int span = 0; span < 4; ++span) {
+      cell.reset(0);
+      cell.book(0.5 * share);
+      cell.on_carried(0.5 * share);
+      for (int frame = 0; frame < 3; ++frame) cell.on_delay(0.02, 0.015);
+      cell.correct(now += 1s);
+    }
+    EXPECT_EQ(cell.capacity() < 0.55, share == 1);
+  }
+}
+
 TEST(Calendar, PutsAFrameOffOnlyIfItWouldQueueForLong) {
   Calendar calendar;
   const auto place = [&](int robot) {

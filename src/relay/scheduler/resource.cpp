@@ -42,6 +42,9 @@ constexpr double kBookedInJam = 0.75;
 constexpr double kJamLasts = 0.96;      // Times that, for each further span of it.
 constexpr double kDeepestCut = 0.8;     // In a span that is slow, and no jam.
 constexpr double kHasteEachSpan = 0.1;  // So that a delay which is no queue is soon found out.
+// A relay with less of a cell sees only a robot or two, whose own links may be slow. Only a jam
+// takes its capacity below the forecast.
+constexpr double kTellingShare = 0.25;
 constexpr double kLeastCapacity = 1e-3;
 // If the load has fallen to this share, and the delay not to that, the delay is no queue.
 constexpr double kLoadFallen = 0.65;
@@ -185,9 +188,11 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
                 std::pow(kJamLasts, std::min(jams_ - 2, 20));
   } else if (jam_used_ == 0 || queued_s_ > kDelayFallen * before_s) {
     // After a jam, a queue that is draining is left to.
+    const double before = capacity_;
     const double load = std::max(used, (booked_ + standing_) / share_);
     if (slow_ > 1) capacity_ = std::clamp(load, limits() ? kDeepestCut * capacity_ : 0, capacity_);
     capacity_ *= 1 - span_s * kGainEachS * std::min(strain - 1 + kHasteEachSpan * slow_, kJam);
+    if (share_ < kTellingShare) capacity_ = std::max(capacity_, std::min(before, forecast_));
   }
   // It could never grow again from nothing.
   capacity_ = std::max(capacity_, kLeastCapacity);
