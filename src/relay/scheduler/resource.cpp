@@ -192,7 +192,8 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     const double load = std::max(used, (booked_ + standing_) / share_);
     if (slow_ > 1) capacity_ = std::clamp(load, limits() ? kDeepestCut * capacity_ : 0, capacity_);
     capacity_ *= 1 - span_s * kGainEachS * std::min(strain - 1 + kHasteEachSpan * slow_, kJam);
-    if (share_ < kTellingShare) capacity_ = std::max(capacity_, std::min(before, forecast_));
+    if (has_forecast() && share_ < kTellingShare)
+      capacity_ = std::max(capacity_, std::min(before, forecast_));
   }
   // It could never grow again from nothing.
   capacity_ = std::max(capacity_, kLeastCapacity);
