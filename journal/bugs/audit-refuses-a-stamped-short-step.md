@@ -9,3 +9,6 @@ quarter step, as P4 demands. The audit took the time until the controller's next
 cannot know when the controller looks.
 
 **Fix.** The audit allows for the base's lag. It still times the whole stop against 300 ms.
+
+Seed 3320029 froze a plan's first write for 24 ms. The base had begun to brake, and then jumped to that command. No stamp can prevent this, which is
+why the promises assume the controller's own limiter. The lab's base has none, so the audit holds a write that froze past its tick to the command before it.

@@ -41,6 +41,26 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
   }
 }
 
+TEST(Bases, AStampedWriteThatFrozePastItsTickIsHeldToTheCommandBefore) {
+  Doctor run(std::string(kTimeout) + R"(
+[[faults]]
+at_s = 1
+kind = "pause"
+target = "pickers"
+at_step = "sending"
+hold_ms = 38)",
+             "stamped");
+  EXPECT_EQ(run.audit().broken_promises, 0);
+  for (const Motor* last = nullptr; Motor & row : run.robot().motors) {
+    if (row.source == Source::kWatchdog || row.discarded) continue;
+    if (last && row.tick == last->tick + 1 && row.sent - last->sent > 2 * kTickPeriod) {
+      row.velocity.angular_urad_s = last->velocity.angular_urad_s + 200'000;
+    }
+    last = &row;
+  }
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "it jumped"));
+}
+
 TEST(Bases, AKeepersLogPassesAloneAndItsWheelsStayNearIt) {
   Doctor run("expire_after_ms = 200\n", "keeper");
   EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
