@@ -33,7 +33,8 @@ class Demand {
     double weight = 0;
     double pull = 0;  // Their weight, less what would only bring a robot slots beyond its use.
     double robots = 0;
-    double slots = 0;  // That keep all of them driving, with some to spare.
+    double for_site = 0;  // The slots that its site asks for on their account.
+    double slots = 0;     // That keep all of them driving, with some to spare.
 
     // The `rate` is the slots that each unit of weight now gets.
     void add(const RobotLink& robot, double need, double rate = 0);
