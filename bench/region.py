@@ -32,6 +32,7 @@ FAULTS = {"zone": ("power_loss", "zone-a-gpus"), "cloud": ("drain", "cloud-gpus"
           "line": ("line_down", "site-0"), "thin-line": ("line_rate", "site-1"),
           "radios": ("cut", "site-0-pickers"), "relays": ("kill", "site-1-relays")}
 FAULT_SPELL = {"at_s": 40, "for_s": 20}
+SECOND_SPELL = {"at_s": 50, "for_s": 20}
 
 
 def gpus_at(place: str, count: int) -> Table:
@@ -70,7 +71,7 @@ def fault_of(name: str, sites: dict[str, int]) -> Table:
 
 
 def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed: int = 1,
-             fault: str | None = None) -> str:
+             fault: str | None = None, then: str | None = None) -> str:
     sizes = [robots for robots, count in (TENTH if tenth else WHOLE).items()
              for _ in range(count * times)]
     sites = {f"site-{number}": robots for number, robots in enumerate(sizes)}
@@ -79,6 +80,8 @@ def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed:
         "paths": [], "radios": [], "robots": [],
         "servers": servers_of(sites, gpus or sum(sizes) * 6 // 100),
         "faults": [fault_of(fault, sites)] if fault else []}
+    if then:
+        tables["faults"].append(fault_of(then, sites) | SECOND_SPELL)
     dice = random.Random(seed)
     for site, robots in sites.items():
         tables["places"].append({"name": site, "relays": 2 + robots // 250,
@@ -102,6 +105,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault", choices=FAULTS,
                         help="at {at_s} s, for {for_s} s".format_map(FAULT_SPELL))
+    parser.add_argument("--then", choices=FAULTS,
+                        help="another, at {at_s} s, for {for_s} s".format_map(SECOND_SPELL))
     print(scenario(**vars(parser.parse_args())), end="")
 
 

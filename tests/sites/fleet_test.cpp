@@ -43,7 +43,7 @@ TEST(Sites, AStandbyInheritsTheSlotsOfItsOwnSitesRelay) {
 
 TEST(Sites, AThinLineIsKeptFullAndDoesNotOverflow) {
   double metres = 0;
-  for (int seed = 1; seed <= 4; ++seed) {
+  for (int seed = 1; seed <= 8; ++seed) {
     const Simulated run("seed = " + std::to_string(seed) + R"(
       warmup_s = 8
       duration_s = 8
@@ -59,7 +59,7 @@ TEST(Sites, AThinLineIsKeptFullAndDoesNotOverflow) {
       tail_share = 0)");
     metres += run.report.metres;
   }
-  EXPECT_GT(metres / 4, 372) << "frames that leave as they come drive 350 m";
+  EXPECT_GT(metres / 8, 372) << "frames that leave as they come drive 335 m, and paced ones 400";
 }
 
 // Robots at "pinned" can use only 3 of the 13 slots.

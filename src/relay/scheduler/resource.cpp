@@ -158,8 +158,11 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     jam_used_ = 0;
     const double ease = 1 - strain;
     if (lacked_) {
-      const double quick =
-          has_forecast() && capacity_ < 2 * forecast_ ? kQuickGainEachS : kQuickGainOfLearntEachS;
+      // Paced frames hardly queue until they jam, so they give no warning of the last limit.
+      const bool is_near = has_forecast()
+                               ? capacity_ < 2 * forecast_
+                               : clear_at_ > Instant::min() && capacity_ < kPace * slow_capacity_;
+      const double quick = is_near ? kQuickGainEachS : kQuickGainOfLearntEachS;
       capacity_ *= 1 + span_s * (kGainEachS * ease + quick * std::pow(ease, 8));
     } else if (capacity_ < forecast_) {
       capacity_ = std::min(forecast_, capacity_ * (1 + span_s * kGainEachS * ease));
