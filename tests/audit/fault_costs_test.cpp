@@ -57,10 +57,10 @@ TEST(SmallFaultCosts, EachIsWhatTheSameSeedDrivesFurtherWithoutIt) {
 }
 
 TEST(SmallFaultCosts, OneRepeatIsLeftOutAtATime) {
-  const Report with = run_small(fault("kill", "pool", "at_s = 5.1, for_s = 1, every_s = 7.3"));
+  const Report with = run_small(fault("kill", "pool", "at_s = 5.1, for_s = 2, every_s = 7.3"));
   ASSERT_EQ(with.faults.size(), 3);
-  const double without = metres_of(small(fault("kill", "pool", "at_s = 5.1, for_s = 1") +
-                                         fault("kill", "pool", "at_s = 19.7, for_s = 1")));
+  const double without = metres_of(small(fault("kill", "pool", "at_s = 5.1, for_s = 2") +
+                                         fault("kill", "pool", "at_s = 19.7, for_s = 2")));
   EXPECT_EQ(with.faults[1].metres_lost, without - with.metres);
   EXPECT_GT(with.faults[1].metres_lost, 1);
 }
