@@ -253,6 +253,22 @@ TEST_F(StampedGap, RestAfterARenewalIsAwaitedForTheLagToo) {
   EXPECT_FALSE(guard_.tick(rests, {.base_at_rest = true}).awaits_rest);
 }
 
+TEST_F(StampedGap, ABlendGivesWayToTheBrakeIfTheBaseMightReadItAfterItsTick) {
+  const Instant last = kGrid.start_of(tick().tick + 2) - limits_.base.lag;
+  EXPECT_EQ(Guard(guard_).tick(last, {}, {}).cut, Cut::kNone);
+  EXPECT_EQ(guard_.tick(last + 1us, {}, {}).cut, Cut::kLate);
+}
+
+struct SlowStampedGap : Gap {
+  SlowStampedGap() : Gap(with_stamped_deadlines({}, 20ms)) {}
+};
+
+TEST_F(SlowStampedGap, ABlendThatLeavesByTheExpiryIsInTime) {
+  const Instant expires = tick().valid_until;
+  EXPECT_EQ(Guard(guard_).tick(expires, {}, {}).cut, Cut::kNone);
+  EXPECT_EQ(guard_.tick(expires + 1us, {}, {}).cut, Cut::kLate);
+}
+
 struct LongStampedGap : Gap {
   LongStampedGap() : Gap(with_stamped_deadlines({.expire_after = 800ms}, 10ms)) {}
 };
