@@ -23,7 +23,7 @@ Writing every frame to the card all day would be 31 GB of 24 kB frames. So frame
 
 - **Budget.** A safety scanner may stop a robot hundreds of times a day. With one budget those stops would leave nothing for the collision, so halts may use only half of the savings. The savings are rebuilt from the files on the disk,
   so a crash loop gains nothing but a mark's clip.
-- **Finding halts.** The first version used the status, which is told once for each batch of tick reports. By reading, a parked robot's press of one tick could fall between two. Each report is now watched.
+- **Finding halts.** The first version used the status, which is told once for each batch of tick reports. By reading, a parked robot's press of one tick could fall between two. Each report is now watched. The ROS bridge's halt at each start made a clip too, until the robot had to have run free first.
 - **The log's syncs.** They share the card, so a clip is written 128 kB at a time, with rests four times as long. With a clip's sync stuck for good, a real robot drove on, in bounded memory. The effect on a real SD card was not measured.
 - **The archive.** At 64 kB/s a clip takes three minutes, and the archive is promised to be a minute behind at most. Sent as one segment is, a clip would have broken that. So clips go in parts, 20 s at a time, between calls for the log.
   A stop of a whole site would have 60 robots of one cell send 30 Mbit/s of clips, so clips slow down while the relay calls the cell full. That case was not run at scale.

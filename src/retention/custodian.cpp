@@ -274,7 +274,8 @@ bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last) 
     return io::system_clock().now() < start + turn && (is_last || phase_ == Phase::kRunning);
   });
   if (!has_more) warn("a clip is not in the archive: " + has_more.error().message);
-  if (is_last && has_more.value_or(false)) warn("a clip stays on the robot until its next start");
+  if (is_last && has_more.value_or(false))
+    warn("a clip goes to the archive only at the next start");
   return has_more.value_or(false) && !air_is_short();
 }
 

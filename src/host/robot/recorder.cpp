@@ -51,16 +51,23 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
   if (sent) add_rest_of_request(robot, frame, *image.mutable_request());
   if (sent && keep_image_) sent_.push_back(shot);
   if (film_) film_(std::move(shot));
-  watch(now, pilot);  // No report comes while the motor loop is stuck.
+  look_for_halt(now, pilot);  // No report comes while the motor loop is stuck.
   has_filmed_ = true;
 }
 
-// A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
+// A halt that the robot starts under, as the ROS bridge always does, is no incident.
 void Recorder::watch(Instant now, const robot::Pilot& pilot) {
+  look_for_halt(now, pilot);
+  has_run_free_ |=
+      has_filmed_ && (hindrance_ == log::Hindrance::NONE || hindrance_ == log::Hindrance::HELD);
+}
+
+// A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
+void Recorder::look_for_halt(Instant now, const robot::Pilot& pilot) {
   using log::Hindrance;
   if (!on_halt_) return;
   const Hindrance::Reason why = pilot.own_hindrance(now);
-  if (std::exchange(hindrance_, why) == why || !has_filmed_) return;
+  if (std::exchange(hindrance_, why) == why || !has_run_free_) return;
   if (why == Hindrance::NONE || why == Hindrance::HELD || why == Hindrance::LOG_FAILED ||
       why == Hindrance::LOG_STALLED ||
       (why == Hindrance::CAMERA_SILENT && pilot.motion(now) != wire::HALTED)) {

@@ -31,11 +31,14 @@ class Recorder {
   [[nodiscard]] bool is_on() const { return keep_image_ || film_; }
 
  private:
+  void look_for_halt(Instant now, const robot::Pilot& pilot);
+
   KeepImage keep_image_;
   Film film_;
   OnHalt on_halt_;
   log::Hindrance::Reason hindrance_ = log::Hindrance::NONE;
   bool has_filmed_ = false;
+  bool has_run_free_ = false;
   std::deque<retention::Shot> sent_;  // Those that plans may still come from, oldest first.
   std::uint64_t goal_digest_ = 0;
   std::shared_ptr<const std::string> goal_;

@@ -36,3 +36,12 @@ def test_raw_images_drive_and_a_mark_keeps_a_clip(site, fast):
     assert wait_for(lambda: 'its encoding is "bayer_rggb8"' in robot.said(), 20) and robot.rests()
     site.leash("log", "export", robot.log, "--track", "track.csv")
     assert ",,,,0.5,0\n" in (site.folder / "track.csv").read_text()
+
+
+def test_the_halt_that_the_bridge_starts_under_keeps_no_clip(site):
+    robot = RosRobot(site, log="keep_days = 1")
+    robot.instruct()
+    assert wait_for(lambda: "halted" in robot.said(), 20)
+    robot.once("/leash/mark", "only this")
+    assert wait_for(lambda: "only this" in site.leash("log", "clips", robot.log).stdout, 20)
+    assert "halted" not in site.leash("log", "clips", robot.log).stdout
