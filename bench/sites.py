@@ -51,10 +51,10 @@ def score(ratios: dict[int, tuple[float, float]]) -> list[Figure]:
                     if ("batch =" in scenario(site)) == batches), default=math.nan)
 
     metres, waits = zip(*ratios.values())
-    return [Figure("metres, mean", geometric_mean(metres), least=0.97),
-            Figure("metres, worst", worst(batches=False), least=0.71),
+    return [Figure("metres, mean", geometric_mean(metres), least=1.02),
+            Figure("metres, worst", worst(batches=False), least=0.85),
             # Earlier releases spent no row of a batch on checking it.
-            Figure("with batches", worst(batches=True), least=0.56),
+            Figure("with batches", worst(batches=True), least=0.85),
             Figure("wait, mean", geometric_mean(waits), most=0.95),
             Figure("wait, worst", max(waits), most=1.4)]
 

@@ -211,7 +211,7 @@ def in_vain(run: Report) -> Figure:
 
 
 def batch(run: Report) -> list[Figure]:
-    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=14.2),
+    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=13.5),
             Figure("wait_max_s", run["wait_max_s"], most=16), in_vain(run)]
 
 

@@ -40,7 +40,7 @@ pass on a local stop, and no log could confirm what they got. The audit found th
 
 - The table above was measured before the keeper's report reached the pilot: one line was missing. Leads of 25, 40 and 400 ms all drove equally far, which was taken for
   a flat optimum. The wheels fell up to 0.2 m/s behind, turns ended after 0.7 m, and the longest waits doubled. With that line the metres are the same, and on seed 821 the
-  longest wait fell from 50 s to 31 on `strict-board`, from 20 to 17 on `empty`, and from 52 to 34 on the slow link. The lead of 30 ms has not been tuned since.
+  longest wait fell from 50 s to 31 on `strict-board`, from 20 to 17 on `empty`, and from 52 to 34 on the slow link. Leads of 20, 30, 45 and 70 ms now give 0.0985, 0.1002, 0.1012 and 0.1010 (40 s, one seed).
 - Telling the relay of the earlier start gained nothing: 0.0993 to 0.0998, against 0.1008 without.
 - A lease still loses the link's round trip and one step of the keeper. At 4 ms each way that is the whole gain, so the line should be fast.
 - A robot at rest waits for the tick, and a plan with no whole tick left is refused.

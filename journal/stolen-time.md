@@ -16,6 +16,9 @@ of that Leash can avoid.
 | metres per server-second | 0.240 | 0.239 | 0.236 | 0.210 | 0.131 | 0.128 |
 | longest wait, s | 16.5 | 16.5 | 18.1 | 17.5 | 22.1 | 23.4 |
 
+A keeper loses as much. With 60 robots on 30 slots, stalls of 11 ms cost it 11% and a base with deadlines 10%. Stalls of 25 ms cost them 48% and 44%.
+The rules bind the commands, and not the wheels.
+
 ## Which rule costs what
 
 Each rule was taken out in turn.
