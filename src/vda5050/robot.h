@@ -10,6 +10,8 @@
 
 namespace leash::vda5050 {
 
+inline constexpr Duration kPoseLasts = 2s;
+
 struct Pose {
   Instant seen;
   double x = 0;
@@ -26,13 +28,15 @@ struct Battery {
 struct Facts {
   Instant now;
   std::optional<Pose> last_pose;
+  std::optional<Instant> lost_at;    // The last frame with no position.
   std::optional<Instant> rested_at;  // Its last tick, unless it may be moving.
   std::optional<Problem> halt;       // What else keeps it from driving.
   std::optional<Battery> battery;
 
-  // Null unless it is recent.
+  // Null unless it is recent, and from the latest frame.
   [[nodiscard]] const Pose* pose() const {
-    return last_pose && now - last_pose->seen <= 2s ? &*last_pose : nullptr;
+    if (!last_pose || lost_at > last_pose->seen) return nullptr;
+    return now - last_pose->seen <= kPoseLasts ? &*last_pose : nullptr;
   }
 };
 

@@ -22,9 +22,19 @@ constexpr Duration kRollOut = 1s;
 
 double distance(const auto& a, const auto& b) { return std::hypot(a.x - b.x, a.y - b.y); }
 
-bool is_at(const Pose* pose, const Node& node) {
-  if (pose == nullptr || distance(*pose, node) > node.within_m) return false;
-  return !node.theta || std::abs(std::remainder(pose->theta - *node.theta, 2 * std::numbers::pi)) <=
+// The point of the line between `from` and `to` that is nearest to `place`. It faces as `from`.
+Pose nearest(Pose from, const auto& to, const auto& place) {
+  const double dx = to.x - from.x, dy = to.y - from.y;
+  const double along = (place.x - from.x) * dx + (place.y - from.y) * dy;
+  const double part = along > 0 ? std::min(1.0, along / (dx * dx + dy * dy)) : 0;
+  from.x += part * dx;
+  from.y += part * dy;
+  return from;
+}
+
+bool is_at(const Pose& pose, const Node& node) {
+  if (distance(pose, node) > node.within_m) return false;
+  return !node.theta || std::abs(std::remainder(pose.theta - *node.theta, 2 * std::numbers::pi)) <=
                             node.within_rad;
 }
 
@@ -60,6 +70,11 @@ std::optional<Problem> Route::check(const Order& order, const Facts& facts) cons
   return step_ == Step::kNone && base == 0 ? check_start(order, facts) : std::nullopt;
 }
 
+double Route::stands_within_m(const Node& node) const {
+  return std::max(node.within_m, settings_.node_tolerance_m) +
+         (node.id == last_.id ? settings_.top_m_s() * to_seconds(kReaction) : 0);
+}
+
 // From anywhere else, the robot would drive where nothing is released.
 std::optional<Problem> Route::check_start(const Order& order, const Facts& facts) const {
   if (robot_.has_tasks()) {
@@ -68,8 +83,7 @@ std::optional<Problem> Route::check_start(const Order& order, const Facts& facts
   const Pose* pose = facts.pose();
   if (pose == nullptr) return order.problem("noRouteError", "the robot's position is not known");
   const Node& first = order.nodes[0];
-  double allowed = std::max(first.within_m, settings_.node_tolerance_m);
-  if (first.id == last_.id) allowed += settings_.top_m_s() * to_seconds(kReaction);
+  const double allowed = stands_within_m(first);
   if (distance(*pose, first) <= allowed) return std::nullopt;
   Problem problem = order.problem(
       "noRouteError", fmt::format("the first node is {:.2f} m from the robot, and may be {:.2f}",
@@ -83,6 +97,7 @@ void Route::take(Order order) {
   if (order.id != order_.id) {
     last_ = std::move(nodes[0]);
     ended_.clear();
+    leaving_.clear();
     cancelled_ = false;
   } else {
     ahead_.resize(released());
@@ -118,32 +133,66 @@ void Route::clear_if_cancelled() {
 bool Route::advance(const Facts& facts) {
   if (cancelled_) return false;
   bool changed = step_ != Step::kNone && end_step(facts);
+  if (changed) step_ = Step::kNone;
   if (step_ == Step::kNone && dead_end_.empty()) changed |= begin_step(facts);
-  robot_.set_limit(step_ == Step::kNone ? Edge() : slowest_edge(facts));
+  before_ = facts.last_pose.value_or(Pose{});
+  if (step_ == Step::kDriving) {
+    std::erase_if(leaving_, [&](const auto& end) { return distance(before_, end) > end.within_m; });
+  }
+  if (step_ != Step::kNone) {
+    robot_.set_limit(slowest_edge(facts));
+  } else if (facts.rested_at || robot_.has_tasks()) {
+    robot_.set_limit({});
+  }
   return changed;
 }
 
 // Only the robot's position shows that a node is reached. A model's word does not.
 bool Route::end_step(const Facts& facts) {
   const TaskStatus task = robot_.status(task_);
+  gave_way_ |= task.state == TaskState::kQueued;
   if (task.state == TaskState::kQueued) return false;
   const bool done = task.state == TaskState::kDone;
-  if (!done && task.state != TaskState::kCurrent) {
-    give_up(task.reason);
-  } else if (step_ == Step::kActing) {
-    if (!done) return false;
+  if (!done && task.state != TaskState::kCurrent) return give_up(task.reason);
+  if (facts.pose() == nullptr) return false;
+  const Pose& pose = *facts.pose();
+  const double away_m = distance(pose, goal());
+  if (std::exchange(gave_way_, false) && step_ == Step::kActing &&
+      away_m > stands_within_m(last_)) {
+    return give_up(fmt::format("another task left the robot {:.2f} m from the node", away_m));
+  }
+  if (step_ == Step::kActing && done) {
     end_action(Progress::kFinished, task.reason);
-  } else if (is_at(facts.pose(), ahead_.front())) {
+    return true;
+  }
+  if (step_ == Step::kDriving && traverse(pose)) return true;
+  const double off_m = distance(pose, nearest(began_, goal(), pose));
+  if (off_m > settings_.max_detour_m + goal().within_m) {
+    return give_up(fmt::format(
+        "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", off_m,
+        in_quotes(goal().id)));
+  }
+  if (done) give_up_at_ = std::min(give_up_at_, facts.now + kRollOut);
+  if (pose.seen < give_up_at_) return false;
+  return give_up(
+      fmt::format("{}, but the robot is {:.2f} m from the node, or not turned as it asks",
+                  task.reason, away_m));
+}
+
+// Between two poses the robot drove a line, which may cross several nodes. A pose that is further
+// than it could have driven is a correction, and crosses none.
+bool Route::traverse(const Pose& pose) {
+  const double seconds = to_seconds(std::min(pose.seen - before_.seen, kPoseLasts));
+  Pose from = distance(before_, pose) <= 2 * settings_.top_m_s() * seconds ? before_ : pose;
+  const std::size_t left = ahead_.size();
+  while (last_.actions.empty() && !ahead_.empty() && ahead_.front().released) {
+    from = nearest(pose, from, ahead_.front());
+    if (!is_at(from, ahead_.front())) break;
     last_ = std::move(ahead_.front());
     ahead_.pop_front();
-  } else {
-    if (done) give_up_at_ = std::min(give_up_at_, facts.now + kRollOut);
-    if (facts.pose() == nullptr || facts.pose()->seen < give_up_at_) return false;
-    give_up(fmt::format("{}, but the robot is {:.2f} m from the node, or not turned as it asks",
-                        task.reason, distance(*facts.pose(), ahead_.front())));
+    if (last_.edge.max_m_s) leaving_.push_back({last_.x, last_.y, last_.within_m, last_.edge});
   }
-  step_ = Step::kNone;
-  return true;
+  return ahead_.size() < left;
 }
 
 bool Route::begin_step(const Facts& facts) {
@@ -156,6 +205,7 @@ bool Route::begin_step(const Facts& facts) {
   }
   step_ = acts ? Step::kActing : Step::kDriving;
   give_up_at_ = kNever;
+  began_ = facts.last_pose.value_or(Pose{});
   robot_.set_limit(slowest_edge(facts));
   const std::string& id = acts ? last_.actions.front().id : ahead_.front().id;
   task_ = robot_.follow(task_, shorten(order_.id + "/" + id, wire::kMaxNameBytes),
@@ -173,21 +223,23 @@ void Route::note_end(Action action, Progress progress, const std::string& result
   ended_.push_back({std::move(action), progress, result});
 }
 
-void Route::give_up(const std::string& why) {
+bool Route::give_up(const std::string& why) {
+  robot_.cancel(task_);
   dead_end_ = why;
   if (step_ == Step::kActing) end_action(Progress::kFailed, why);
+  return true;
 }
 
 // An edge's limit holds from where the robot must brake for its first node, until the robot has
 // left its last. With no position, it would not know when its base had ended.
 Edge Route::slowest_edge(const Facts& facts) const {
-  if (step_ == Step::kDriving && facts.pose() == nullptr) return {ahead_.front().edge.id, 0};
+  if (facts.pose() == nullptr) return {goal().edge.id, 0};
   const Edge* slowest = nullptr;
   const auto heed = [&](const Edge& edge) {
     if (edge.max_m_s && (slowest == nullptr || edge.max_m_s < slowest->max_m_s)) slowest = &edge;
   };
   const Pose pose = facts.last_pose.value_or(Pose{});
-  if (step_ == Step::kActing || distance(pose, last_) <= last_.within_m) heed(last_.edge);
+  for (const EdgeEnd& end : leaving_) heed(end.edge);
   const double reach = settings_.top_m_s() * to_seconds(facts.now - pose.seen + kReaction);
   for (const Node& node : ahead_) {
     if (!node.released) break;

@@ -49,14 +49,22 @@ class Route {
 
  private:
   enum class Step : std::uint8_t { kNone, kDriving, kActing };
+  struct EdgeEnd {
+    double x, y, within_m;
+    Edge edge;
+  };
 
   [[nodiscard]] std::size_t released() const;
   [[nodiscard]] std::optional<Problem> check_start(const Order& order, const Facts& facts) const;
+  [[nodiscard]] double stands_within_m(const Node& node) const;
+  // Of the step that is under way.
+  [[nodiscard]] const Node& goal() const { return step_ == Step::kActing ? last_ : ahead_.front(); }
   bool end_step(const Facts& facts);
+  bool traverse(const Pose& pose);
   bool begin_step(const Facts& facts);
   void end_action(Progress progress, const std::string& result);
   void note_end(Action action, Progress progress, const std::string& result);
-  void give_up(const std::string& why);
+  bool give_up(const std::string& why);  // Always true, since the step has ended.
   [[nodiscard]] Edge slowest_edge(const Facts& facts) const;
 
   const Settings& settings_;
@@ -66,8 +74,12 @@ class Route {
   std::deque<Node> ahead_;
   std::deque<ActionState> ended_;
   Step step_ = Step::kNone;
-  TaskId task_{};                // The last that was given, until the robot runs out of work.
-  Instant give_up_at_ = kNever;  // Once the task is done, but the node is not reached.
+  TaskId task_{};                 // The last that was given, until the robot runs out of work.
+  Instant give_up_at_ = kNever;   // Once the task is done, but the node is not reached.
+  Pose began_;                    // The step,
+  Pose before_;                   // and the last call of advance().
+  bool gave_way_ = false;         // To a task of the robot's own, since its place was last checked.
+  std::vector<EdgeEnd> leaving_;  // Traversed, with a limit, and the robot is still in their range.
   std::string dead_end_;
   bool cancelled_ = false;
 };

@@ -38,6 +38,7 @@ struct Settings {
   std::map<std::string, Template, std::less<>> actions;  // By their actionType.
   std::vector<std::string> ignored;  // Fields and parameters that would otherwise be refused.
   double node_tolerance_m = 0.5;
+  double max_detour_m = 2;
   double theta_tolerance_rad = 0.2;
 
   Duration state_every = 1s;

@@ -135,7 +135,8 @@ std::vector<Problem> Vehicle::problems(const Facts& facts) const {
   };
   if (facts.halt) add(*facts.halt);
   if (facts.pose() == nullptr) {
-    add({"positionUnknown", "no recent frame's state begins with x, y and yaw"});
+    add({"positionUnknown",
+         "the last frame is old, or its state does not begin with x, y and yaw"});
   }
   return all;
 }

@@ -210,6 +210,59 @@ TEST_F(VehicleTest, AModelsDoneFarFromTheNodeTraversesNothing) {
   EXPECT_NE(task(), "");
 }
 
+TEST_F(VehicleTest, NodesThatArePassedBetweenTwoFramesAreTraversed) {
+  Json order = line("a", 0, 0, 3, 4);
+  for (int k = 1; k <= 3; ++k) {
+    order["nodes"][k]["nodePosition"].update({{"x", 10 + 0.02 * k}, {"allowedDeviationXY", 0.002}});
+  }
+  send(order);
+  move_to(11);  // No drive is that quick, so this one passed nothing.
+  move_to(10);
+  EXPECT_EQ(nodes(), "n1 n2 n3 n4");
+  move_to(10.09);
+  EXPECT_EQ(nodes(), "n4");
+  EXPECT_EQ(task(), "");
+}
+
+TEST_F(VehicleTest, AModelThatMissesItsNodeCannotDriveOnForEver) {
+  send(line("a", 0, 0, 1, 2));
+  move_to(12.4);
+  EXPECT_NE(task(), "");
+  move_to(12.6);
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(errors(), "orderStuck");
+  EXPECT_THAT(state["errors"].dump(), HasSubstr("max_detour_m"));
+  EXPECT_EQ(nodes(), "n1 n2");
+}
+
+TEST_F(VehicleTest, AnActionGoesOnAfterAnotherTaskOnlyAtItsNode) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["nodes"][0]["actions"] += pick("p");
+  send(order);
+  for (const double x : {0.9, 1.1}) {
+    EXPECT_EQ(actions(), "RUNNING");
+    ASSERT_TRUE(tasks.insert({TaskId{100}, "give way"}));
+    move_to(x);
+    say_done();
+    wait();
+  }
+  EXPECT_EQ(actions(), "FAILED");
+  EXPECT_EQ(errors(), "orderStuck");
+  EXPECT_EQ(task(), "");
+}
+
+TEST_F(VehicleTest, TheLastEdgesLimitStandsUntilTheRobotDoes) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["edges"][0]["maxSpeed"] = 0.2;
+  send(order);
+  rests = false;
+  move_to(9.6);
+  EXPECT_EQ(limit, 0.2);
+  rests = true;
+  wait();
+  EXPECT_FALSE(limit);
+}
+
 TEST_F(VehicleTest, ANodesActionsAreTasksInTheirOrder) {
   Json order = line("a", 0, 0, 1, 1);
   order["nodes"][1]["actions"] = {pick("p", "{height} {0} %s"), pick("q", 12345678901234567890ULL)};

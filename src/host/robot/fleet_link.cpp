@@ -180,7 +180,8 @@ void FleetLink::on_frame(Instant captured, std::span<const float> state) {
     return state.size() >= count &&
            std::ranges::all_of(state.first(count), [](float one) { return std::isfinite(one); });
   };
-  if (!running_ || !has(3) || captured > io::system_clock().now()) return;
+  if (!running_ || captured > io::system_clock().now()) return;
+  if (!has(3)) return running_->sense([&](vda5050::Facts& facts) { facts.lost_at = captured; });
   vda5050::Pose pose{captured, state[0], state[1], state[2]};
   if (has(5)) pose.velocity = {state[3], state[4]};
   running_->sense([&](vda5050::Facts& facts) {

@@ -4,16 +4,16 @@ import socket
 
 import pytest
 
-from rig import Kserve, free_port, isolate, now, slow, steady, wait_for
+from rig import FRAME, ROOT, Kserve, free_port, isolate, now, slow, steady, wait_for
 from rig.ros import RosRobot
 from rig.vda5050 import PATIENCE_S, FleetManager, certify, line
 
 
-def start(site, version="2.1.0"):
+def start(site, version="2.1.0", **keys):
     """The model drives straight on for ever, so only the end of a task stops the robot."""
     site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
     manager = FleetManager(site, version=version)
-    robot = site.robot(task="", rest=manager.table())
+    robot = site.robot(task="", rest=manager.table(**keys))
     manager.locates()
     return manager, robot
 
@@ -26,7 +26,7 @@ def stands(robot):
 
 @pytest.mark.parametrize("version", ["2.0.0", "2.1.0"])
 def test_an_order_and_its_update_are_driven_within_each_edges_speed(site, version):
-    manager, robot = start(site, version)
+    manager, robot = start(site, version, max_detour_m=100)  # The model drives on while it picks.
     assert manager.hears("factsheet")["physicalParameters"]["speedMax"] == 1
     robot.do("robot.set_battery(61.5, charging=True)")
     manager.state(lambda state: state["batteryState"] == {"batteryCharge": 61.5, "charging": True})
@@ -115,6 +115,45 @@ def test_with_no_broker_it_drives_the_base_and_no_further(site, fault):
     assert manager.assign(line("a", [2, 3.5], update=1, first=2))() == "done"
     manager.broker.send_signal(fault)
     assert robot.exit() == 0
+
+
+def test_nothing_takes_a_robot_far_past_the_end_of_its_base(site):
+    manager, robot = start(site)
+    order = line("exact", [0, 1.5])
+    order["nodes"][1]["nodePosition"]["allowedDeviationXY"] = 0.001
+    assert manager.assign(order)() == "done"
+    manager.state(lambda state: not state["driving"])
+
+    x = robot.do("x")
+    order = line("missed", [x, x + 1])
+    order["nodes"][1]["nodePosition"]["y"] = 1
+    manager.assign(order)
+    assert "max_detour_m" in str(manager.sees_error("orderStuck"))
+    manager.state(lambda state: not state["driving"])
+    assert stands(robot) and robot.do("x") > x + 3
+    assert manager.act("cancelOrder") == "FINISHED"
+
+    x = robot.do("x")
+    robot.do("def camera(captured):\n"
+             f"  robot.add_frame(captured, jpeg, [x if x < {x + 1} else math.nan, y, yaw, v, w])")
+    manager.assign(line("lost", [x, x + 2]))
+    manager.sees_error("positionUnknown")
+    manager.state(lambda state: not state["driving"])
+    assert x + 1 <= robot.do("x") < x + 2.4
+
+
+def test_a_vehicle_in_cpp_may_exit_in_mid_drive_or_while_it_dials(site):
+    site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
+    manager = FleetManager(site)
+    command = (site.compile(ROOT / "tests/real/vda5050/vehicle.cpp"),
+               site.robot_config("robot-1", rest=manager.table()), FRAME)
+    vehicle = site.spawn("robot-1", *command, 600_000)
+    manager.locates()
+    manager.assign(line("a", [0, 900]))
+    assert vehicle.wait(PATIENCE_S) == 0
+    assert 'cleanly, leaving 1 unfinished: "a/n1"' in site.leash("log", "show", "robot-1.log").stdout
+    for ms in range(0, 50, 5):
+        assert site.spawn("robot-1", *command, ms).wait(PATIENCE_S) == 0
 
 
 def test_a_robot_that_cannot_connect_says_why_and_still_works(site):
