@@ -1,7 +1,7 @@
 """A small day in a warehouse, on a cluster of real processes. See docs/tasks.md.
 
 The control room acts only by Leash's orders and by VDA 5050. It learns only from `leash status`,
-the vehicles' states and their logs. Each step waits for a fact, and never for a time.
+the vehicles' states and their logs. Each step waits for a fact.
 """
 
 import argparse
@@ -84,7 +84,7 @@ class ControlRoom:
                         lambda robots: all(one["state"] == "held" for one in robots.values()))
         self.fleet.act(GIVING_WAY, "startPause")
         self.orders.lift(closed["id"], why="the shift begins")
-        self.await_no_alarm(f"{GIVING_WAY}: held in traffic")
+        self.expect_no_alarm(f"{GIVING_WAY}: held in traffic")
         self.fleet.act(GIVING_WAY, "stopPause")
 
         for picker in PICKERS:
@@ -143,20 +143,18 @@ class ControlRoom:
             self.cluster.stop(picker)
         self.wait_until(f"all have signed off, {DIVERTED} with a task unfinished",
                         lambda robots: all(one["state"] == "signed_off" for one in robots.values()))
-        self.await_no_alarm(f"{DIVERTED}: signed off")
+        self.expect_no_alarm(f"{DIVERTED}: signed off")
         for order in self.orders.list(history=True):
             ending = order["lifted"]["why"] if "lifted" in order else "it stands"
             print(f"  {order['id']}  {order['verb']} by {order['by']}: {order['why']}; {ending}")
 
-    def await_no_alarm(self, news: str) -> None:
-        """Until status tells of that as normal work."""
-        def is_told(_: Robots) -> bool:
-            status = self.cluster.status()
-            if news not in status or "FAULT" in status:
-                return False
-            with open(self.cluster.folder / "status.txt", "a") as record:
-                return record.write(status) > 0
-        self.wait_until(f'status says "{news}", with no alarm', is_told)
+    def expect_no_alarm(self, news: str) -> None:
+        self.wait_until(f'status says "{news}"', lambda _: news in self.cluster.status())
+        time.sleep(3)  # By then a silent robot counts as unheard.
+        status = self.cluster.status()
+        with open(self.cluster.folder / "status.txt", "a") as record:
+            record.write(status)
+        expect("FAULT" not in status, f"normal work raised an alarm:\n{status}")
 
     def ticks_of(self, picker: str) -> list[dict[str, str]]:
         self.cluster.run("log", "export", f"logs/{picker}", "--csv", f"{picker}.csv")

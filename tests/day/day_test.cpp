@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <future>
 #include <list>
+#include <utility>
 
 #include "host/robot/real_time.h"
 #include "lab/audit/audit.h"
@@ -61,6 +62,20 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
   }
 }
 
+// On a machine that stalls, the diverted picker may have no plan to cut short.
+bool was_cancelled_on_a_plan(const std::string& day) {
+  std::string task;
+  for (const log::Record& record : test::read_log(day + "/logs/picker-3").records) {
+    if (!record.has_instruction()) continue;
+    if (std::exchange(task, record.instruction().task()) != "afternoon/bay") continue;
+    return testing::Value(
+        test::text_of(day + "/picker-3.csv"),
+        testing::ContainsRegex(fmt::format(",{},[^,]*,[^,]*,plan,", record.tick())));
+  }
+  ADD_FAILURE() << "nothing followed the cancelled task";
+  return false;
+}
+
 TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   const test::Folder folder;
   const std::string day = folder / "day";
@@ -99,6 +114,9 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   EXPECT_THAT(log_of(2),
               AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
   EXPECT_THAT(log_of(3), HasSubstr("leaving 1 unfinished: \"urgent/yard\""));
+  if (was_cancelled_on_a_plan(day)) {
+    EXPECT_THAT(log_of(3), HasSubstr("brakes early: the instruction changed"));
+  }
   EXPECT_THAT(log_of(4), HasSubstr("a hold from the fleet manager"));
   EXPECT_THAT(log_of(5), HasSubstr("for task \"again/depot\""));
 }
