@@ -13,7 +13,7 @@ that joined a fleet with no pins drove a robot within 8 s.
 | --- | --- |
 | The watcher splits each robot's totals by its pin | Not built. It is wrong on a fallback and with no pins, which is when the figures matter. |
 | The relay splits them by the version of the plans that it sent | Not built. It cannot tell which plans drove, or whether a task was done or replaced. |
-| The robot counts for its last two versions, and relays add up the differences | Chosen. The party that knows states the fact, for about 35 bytes a second. |
+| The robot counts for each recent version, and relays add up the differences | Chosen. The party that knows states the fact, for about 35 bytes a second. |
 
 A task that two versions drove is timed for neither. Otherwise a rollback would charge the sound version with the other's wandering. The warning
 allows each robot one unfinished task: just after a rollout, 400 robots gather time for a whole trip before any can finish.

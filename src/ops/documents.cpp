@@ -243,7 +243,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
-  add_versions(fleet.states, status);
+  add_versions({&fleet.states}, status);
   status["pools"] = pools_json(fleet.pools);
   status["builds"] = builds_json(fleet);
   status["refusals"] = refusals_by_reason(refusals);
@@ -256,6 +256,9 @@ Json region_json(const Region& region) {
   for (const SiteSums& site : region.sites()) json["sites"].push_back(json_of(site));
   json["orders"] = orders_json(region);
   json["pools"] = pools_json(region.pools());
+  std::vector<const States*> sites;
+  for (const SiteSums& site : region.sites()) sites.push_back(&site.fleet->states);
+  add_versions(sites, json);
   return json;
 }
 

@@ -181,6 +181,8 @@ void add_comparisons(Exposition& metrics, const RelayState& state) {
        1.0 / kTicksPerSecond},
       {"version_halts_total", "Halts on tasks that the version drove."},
       {"version_local_stops_total", "Local stops on them."},
+      {"version_planned_seconds_total", "The time on them in which a plan drove.",
+       1.0 / kTicksPerSecond},
   }};
   static constexpr std::array<Series, relay::ShadowView::kCounts> kShadow{{
       {"shadow_calls_total", "Copies of frames that shadow servers took."},

@@ -195,7 +195,8 @@ std::string region_text(const Json& region) {
                            site["own_slots"], site["borrowed_slots"], site["slots_wanted"],
                            site["reserved_slots"], site["line"]});
   }
-  return text + '\n' + pools_text(region["pools"]) +
+  return text + '\n' + pools_text(region["pools"]) + versions_text(region["versions"]) +
+         shadows_text(region["shadows"], region["shadow_servers"]) +
          "For one site's relays and robots, give only its address.\n";
 }
 

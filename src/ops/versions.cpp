@@ -11,6 +11,7 @@ namespace {
 
 using relay::ShadowView;
 using wire::VersionWork;
+using Sites = std::vector<const States*>;
 
 // Chance alone gives a fifth of this many about once in 400 times.
 constexpr double kEnoughTasks = 10;
@@ -22,7 +23,18 @@ struct Work {
 
   [[nodiscard]] double done() const { return counts[VersionWork::TASKS_DONE]; }
   [[nodiscard]] double seconds() const { return counts[VersionWork::TICKS] / kTicksPerSecond; }
+  // A version is not to blame for the time in which it had too few servers, or none.
+  [[nodiscard]] double planned_s() const {
+    return counts[VersionWork::PLANNED_TICKS] / kTicksPerSecond;
+  }
 };
+
+auto relays_of(const Sites& sites) {
+  std::vector<std::reference_wrapper<const RelayState>> all;
+  for (const States* site : sites)
+    all.insert(all.end(), site->relays().begin(), site->relays().end());
+  return all;
+}
 
 template <std::size_t kCount>
 void add_counts(const auto& from, std::array<double, kCount>& sums) {
@@ -30,9 +42,9 @@ void add_counts(const auto& from, std::array<double, kCount>& sums) {
     sums[i] += static_cast<double>(from[i]);
 }
 
-std::map<std::string, Work> work_in(const States& states) {
+std::map<std::string, Work> work_in(const Sites& sites) {
   std::map<std::string, Work> all;
-  for (const RelayState& relay : states.relays()) {
+  for (const RelayState& relay : relays_of(sites)) {
     for (const VersionTotals& totals : relay.versions()) {
       Work& work = all[as_text(totals.version())];
       add_counts(totals.counts(), work.counts);
@@ -47,9 +59,9 @@ Json ratio(double part, double whole) {
   return whole > 0 ? Json(std::round(1e3 * part / whole) / 1e3) : Json();
 }
 
-Json versions_json(const States& states) {
+Json versions_json(const Sites& sites) {
   Json list = Json::array();
-  for (const auto& [version, work] : work_in(states)) {
+  for (const auto& [version, work] : work_in(sites)) {
     const auto& counts = work.counts;
     list.push_back({{"version", version},
                     {"robots", std::llround(work.robots)},
@@ -65,9 +77,9 @@ Json versions_json(const States& states) {
   return list;
 }
 
-Json shadows_json(const States& states) {
+Json shadows_json(const Sites& sites) {
   std::map<std::pair<std::string, std::string>, ShadowView> all;
-  for (const RelayState& relay : states.relays()) {
+  for (const RelayState& relay : relays_of(sites)) {
     for (const ShadowTotals& totals : relay.shadows()) {
       add_counts(totals.counts(), all[{totals.version(), totals.live_version()}].counts);
     }
@@ -90,9 +102,9 @@ Json shadows_json(const States& states) {
   return list;
 }
 
-Json shadow_servers_json(const States& states) {
+Json shadow_servers_json(const Sites& sites) {
   std::map<std::string_view, const ShadowServer*> by_name;
-  for (const RelayState& relay : states.relays()) {
+  for (const RelayState& relay : relays_of(sites)) {
     for (const ShadowServer& server : relay.shadow_servers()) by_name[server.name()] = &server;
   }
   Json list = Json::array();
@@ -107,30 +119,30 @@ Json shadow_servers_json(const States& states) {
 }  // namespace
 
 std::vector<Finding> judge_versions(const States& states) {
-  const std::map<std::string, Work> all = work_in(states);
+  const std::map<std::string, Work> all = work_in({&states});
   const auto rate = [](const auto& entry) {
     const Work& work = entry.second;
-    return work.done() >= kEnoughTasks ? work.done() / std::max(work.seconds(), 1.0) : 0;
+    return work.done() >= kEnoughTasks ? work.done() / std::max(work.planned_s(), 1.0) : 0;
   };
   const auto best = std::ranges::max_element(all, {}, rate);
   std::vector<Finding> findings;
   for (const auto& [version, work] : all) {
-    const double expected = rate(*best) * work.seconds();
+    const double expected = rate(*best) * work.planned_s();
     const double due = expected - work.robots;  // Each robot's latest task may be about to end.
     if (work.robots == 0 || due < kEnoughTasks || work.done() > kLagsUnder * due) continue;
     findings.push_back(
         {Level::kWarning, "version_lags",
          fmt::format("Robots have finished {} under the model version {:?}, in a "
-                     "time in which they finish {:.0f} under {:?}.",
+                     "driving time in which they finish {:.0f} under {:?}.",
                      counted(std::llround(work.done()), "task"), version, expected, best->first)});
   }
   return findings;
 }
 
-void add_versions(const States& states, Json& status) {
-  status["versions"] = versions_json(states);
-  status["shadows"] = shadows_json(states);
-  status["shadow_servers"] = shadow_servers_json(states);
+void add_versions(const Sites& sites, Json& status) {
+  status["versions"] = versions_json(sites);
+  status["shadows"] = shadows_json(sites);
+  status["shadow_servers"] = shadow_servers_json(sites);
 }
 
 }  // namespace leash::ops

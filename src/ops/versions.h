@@ -11,7 +11,7 @@ namespace leash::ops {
 
 std::vector<Finding> judge_versions(const States& states);
 
-// Adds "versions", "shadows" and "shadow_servers" to a status.
-void add_versions(const States& states, Json& status);
+// Adds "versions", "shadows" and "shadow_servers" to a status, summed over those sites.
+void add_versions(const std::vector<const States*>& sites, Json& status);
 
 }  // namespace leash::ops

@@ -19,6 +19,7 @@ constexpr std::size_t kNoteBytes = 600;
 constexpr std::size_t kTasksNamed = 10;
 constexpr std::size_t kTaskNameBytes = 80;
 constexpr std::size_t kRoomForVersionsUnder = 1200;
+constexpr std::size_t kVersionsBytes = 400;
 
 // Of a Heartbeat or a Progress.
 void fill_progress(Instant now, const Pilot& pilot, auto& message) {
@@ -143,7 +144,9 @@ void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat
   if (now >= next_telemetry_) {
     next_telemetry_ = now + kTelemetryPeriod;
     fill_telemetry(*beat.mutable_telemetry());
-    if (beat.ByteSizeLong() < kRoomForVersionsUnder) tally.versions.fill(*beat.mutable_telemetry());
+    if (beat.ByteSizeLong() < kRoomForVersionsUnder) {
+      tally.versions.fill(*beat.mutable_telemetry(), kVersionsBytes);
+    }
   }
 }
 

@@ -108,7 +108,7 @@ void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
     return;
   }
   unplanned += time;
-  versions.add_tick();
+  versions.add_tick(report.command && report.command->source == guard::Source::kPlan);
   const Duration wait = time * std::min(report.speed_limit_um_s, kSlowLimitUmS) / kSlowLimitUmS;
   waited += wait;
   stood_ += wait;

@@ -1,9 +1,10 @@
-// What the robot has done under each of its last two model versions, so that operators can compare
+// What the robot has done under each of its recent model versions, so that operators can compare
 // them. Work counts from the first plan that drives a task, for the version that last drove it.
 #pragma once
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "wire/messages.pb.h"
 
@@ -16,14 +17,19 @@ class VersionTally {
   void on_plan(std::uint64_t ticks, const std::string& version);
   void add(wire::VersionWork::Count what, std::uint64_t amount = 1);
   // The robot has had its task, and been free to move, for one more tick.
-  void add_tick();
+  void add_tick(bool planned);
   void finish_task();
 
-  void fill(wire::Telemetry& telemetry) const { *telemetry.mutable_versions() = versions_; }
+  // As many as fit, the latest first.
+  void fill(wire::Telemetry& telemetry, std::size_t room_bytes) const;
 
  private:
-  google::protobuf::RepeatedPtrField<wire::VersionWork> versions_;  // The latest is first.
-  std::uint64_t changed_at_ = 0;
+  struct Version {
+    wire::VersionWork work;
+    std::uint64_t last_ticks = 0;  // When it was last the latest.
+  };
+
+  std::vector<Version> versions_;  // The latest is first.
   std::uint64_t task_ticks_ = 0;
   bool driven_ = false;  // The task, by any plan,
   bool mixed_ = false;   // and by more than one version.

@@ -13,6 +13,8 @@ async function refresh() {
   if (status === undefined) return;
   takeRound(round, status.findings);
   showOrders(status.orders);
+  showVersions(status.versions);
+  showShadows(status.shadows, status.shadow_servers);
   showTable('sites',
     ['Site', 'verdict', 'robots', 'm/s', 'with a plan', 'wait, s', 'own slots', 'borrowed', 'wanted',
       'reserved', 'line', 'round trip, ms'],

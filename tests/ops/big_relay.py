@@ -82,8 +82,8 @@ def versions_side_by_side() -> bytes:
 
     shadow = field(1, MODEL) + field(2, 'v1') + field(
         3, struct.pack('<8d', 200, 4, 0, 100, 1, 85, 50, 49))
-    return (work('v1', 180_000, 3 * 10**9, 120, 120, 180_000, 0, 1)
-            + work(MODEL, 180_000, 2 * 10**9, 0, 0, 0, 3, 9)
+    return (work('v1', 180_000, 3 * 10**9, 120, 120, 180_000, 0, 1, 170_000)
+            + work(MODEL, 180_000, 2 * 10**9, 0, 0, 0, 3, 9, 170_000)
             + field(381, shadow) + field(382, field(1, '<i>gpu') + field(2, MODEL) + field(3, 1)))
 
 

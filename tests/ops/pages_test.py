@@ -171,11 +171,14 @@ class Pages(unittest.TestCase):
             self.assertTrue(url.startswith(origin), url)
 
     def test_a_region_lists_its_worst_site_first_and_leads_to_each(self) -> None:
-        states = {'leeds': big_relay.state(20, 0), 'york': big_relay.state(30, 0, halted=30)}
+        states = {'leeds': big_relay.state(20, 0, judged=True),
+                  'york': big_relay.state(30, 0, halted=30)}
         sites = [f'{name}={big_relay.serve(lambda name=name: states[name])}' for name in states]
         with serving('watch', *sites, '--listen', '127.0.0.1:0') as (url, _):
             self.browser.get(url)
             self.wait_for('cause', 'york: ')
+            self.wait_for('shadow-servers', f'<i>gpu runs {big_relay.MODEL}.')
+            self.assertEqual(self.count('#versions tr'), 3)
             self.expect_sound('region.png', url)
             self.browser.find_element('css selector', '#sites a').click()
             self.until('typeof floor === "object" && floor.robots?.name.length === 30')

@@ -12,7 +12,7 @@ class ByVersion : public Scene {
 
   void drive(const std::string& version, int seconds) {
     tally_.on_plan(robot(0).telemetry().ticks(), version);
-    for (int tick = 0; tick < seconds * kTicksPerSecond; ++tick) tally_.add_tick();
+    for (int tick = 0; tick < seconds * kTicksPerSecond; ++tick) tally_.add_tick(true);
   }
   void finish() {
     tally_.finish_task();
@@ -21,8 +21,8 @@ class ByVersion : public Scene {
   // By version.
   Json report(bool has_room = true) {
     next();
-    tally_.fill(*robot(0).mutable_telemetry());
-    if (!has_room) robot(0).mutable_telemetry()->clear_versions();
+    robot(0).mutable_telemetry()->clear_versions();
+    tally_.fill(*robot(0).mutable_telemetry(), has_room ? 400 : 0);
     relay(0).clear_versions();
     odometer_.see(now_, relay(0));
     const Json status = next(0);
@@ -85,6 +85,56 @@ TEST_F(ByVersion, AVersionThatFinishesNothingIsNamedOnceThatIsPlainAndUntilItIsR
   drive("good", 1);
   report();
   EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(ByVersion, AVersionIsNotBlamedForTheTimeInWhichItHadNoServer) {
+  for (int task = 0; task < 10; ++task) {
+    drive("v1", 10);
+    finish();
+  }
+  drive("v2", 5);
+  for (int tick = 0; tick < 600 * kTicksPerSecond; ++tick) tally_.add_tick(false);
+  EXPECT_EQ(report()["v2"]["robot_s"], 605);
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(ByVersion, ThreeVersionsThatTakeTurnsBetweenReportsLoseNothing) {
+  for (const char* version : {"v1", "v2", "v3", "v1", "v2", "v3"}) drive(version, 1);
+  const Json all = report();
+  ASSERT_EQ(all.size(), 3);
+  for (const Json& work : all) EXPECT_EQ(work["robot_s"], 2);
+}
+
+TEST_F(ByVersion, ThePlanThatDrivesOnIntoTheNextTaskCountsItsMetres) {
+  drive("v1", 1);
+  finish();
+  tally_.add(wire::VersionWork::DRIVEN_UM, 300'000);
+  EXPECT_EQ(report()["v1"]["metres"], 0.3);
+}
+
+TEST_F(ByVersion, AShadowThatAnOlderRelayListsAsColdIsNoFault) {
+  ServerState& listed = *relay(0).add_servers();
+  listed.set_name("trial");
+  listed.set_health(1);
+  listed.set_model_version("v2");
+  listed.set_unwell_ms(600'000);
+  listed.set_known_ms(600'000);
+  EXPECT_THAT(next_verdict(), testing::EndsWith("servers_cold"));
+  relay(1).add_shadow_servers()->set_name("trial");
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(ByVersion, ARegionSumsItsSites) {
+  drive("v1", 5);
+  relay(0).add_shadows()->add_counts(7);
+  relay(0).add_shadow_servers()->set_name("trial");
+  report();
+  Region region;
+  region.update(now_, 0, {{"leeds", {states_}}, {"york", {states_}}});
+  Json json = region_json(region);
+  EXPECT_EQ(json["versions"][0]["robot_s"], 10);
+  EXPECT_EQ(json["shadows"][0]["calls"], 14);
+  EXPECT_EQ(json["shadow_servers"].size(), 1);
 }
 
 }  // namespace

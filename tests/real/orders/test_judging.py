@@ -78,6 +78,7 @@ def test_a_mirrored_canary_finishes_no_task_and_is_named(site):
     desk = Desk(site)
     serve(site, "1")
     serve(site, "mirror", hand=-1)
+    began = now()
     robots = [site.robot("", SHIFT, top='model_version = "nav/1"') for _ in range(2)]
     for robot in robots:
         robot.drives()
@@ -92,5 +93,8 @@ def test_a_mirrored_canary_finishes_no_task_and_is_named(site):
     assert (sound["local_stops"], mirrored["local_stops"]) == (0, 1)
     # It may have taken over a task that was all but done.
     assert mirrored["tasks_done"] <= 1 < 10 <= sound["tasks_done"]
-    assert 0 < sound["mean_task_s"] * (sound["tasks_done"] - 1) <= sound["robot_s"]
+    # Each robot's first task is timed whole, though it began before the relay counted any time.
+    most_s = 2 * (now() - began) - mirrored["robot_s"]
+    assert 0 < sound["mean_task_s"] * sound["tasks_done"] <= most_s
+    assert 0 < sound["robot_s"] <= most_s
     assert 0 < mirrored["metres"] < robots[1].metres()
