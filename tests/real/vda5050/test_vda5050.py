@@ -151,7 +151,8 @@ def test_a_vehicle_in_cpp_may_exit_in_mid_drive_or_while_it_dials(site):
     manager.locates()
     manager.assign(line("a", [0, 900]))
     assert vehicle.wait(PATIENCE_S) == 0
-    assert 'cleanly, leaving 1 unfinished: "a/n1"' in site.leash("log", "show", "robot-1.log").stdout
+    logged = site.leash("log", "show", "robot-1.log").stdout
+    assert 'exited cleanly, leaving 1 unfinished: "a/n1"' in logged
     for ms in range(0, 50, 5):
         assert site.spawn("robot-1", *command, ms).wait(PATIENCE_S) == 0
 
