@@ -15,6 +15,7 @@ Area: pacing. Status: open.
 | 3310694 | Six robots had one turn between them, for seconds. | Two relays shared one server of four slots. Whichever held all four could spare the last, and so lost all four at once, back and forth. | One round of lending takes at most half of a relay's slots. `SmallPools.TwoRelaysShareOneWideServer` |
 | 7710419 | One robot of 14 drove, beside two idle slots of five. | The head of the line needed three slots, and nobody behind it could take the other two. | Turns of under half its size get what its whole turns leave over. That fleet drives 22% further, with the same waits. `TurnsTest.SmallTurnsOvertakeOnlyForTheSlotsThatLargeOnesLeaveOver` |
 | 208 | Two robots took turns on a slot that could carry both. | `ride = "auto"` chose a smooth ride for most of the robots, and most of two is one. | Only whole robots count. Over 100 seeds, the last 5 s were under 70% fresh once, where it was four times. The ride still flaps while one robot parks. |
+| 881163 | One robot of five drove for 3 s after a server had mended. | The server had four of the five slots, but the fifth was in use, so it was probed only every 3 s. | While half of a short pool is out, wrong servers are probed every 0.7 s. `Recovery.AWrongServerThatIsMostOfThePoolIsProbedOften` |
 | 960004 | One of two robots stood. | [Its trials found no slot.](missed-trials-bench-robot.md) | |
 
 None of these has a measured cost. For 830644, probing with the frames that waited came first. That left its sibling: robots
@@ -26,8 +27,9 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 | --- | --- | --- |
 | 830083 | It passed with the fix above, and fails again: its two robots take turns. | Each time that the server suspends its batches, frames wait, and the share of its slots that turns may book falls to 0.6. Then only one turn fits. One robot fills no batch, so its calls cost twice what was booked, frames still wait, and the share stays down. No mend was tried: it needs bookings that know how full batches will be. |
 | 3300091 | "Lasting slowness" on two slots. | No fault lasts. Two of six robots each need both slots to join their leases, and after the fault both are overdue. A turn on fewer slots would never make its metre. Without faults, the same 10 s come after a minute. |
-| 7710573 | A server gave wrong plans for 18 s, and 10 s later the fleet had half its pace. | The probe takes up to 4 s. The model's answers have changed, so its batches are rightly proved anew, in 6 s. The relay then takes 4 s to choose the larger size. |
+| 7710573 | A server gave wrong plans for 18 s, and 10 s later the fleet had half its pace. | The model's answers have changed, so its batches are rightly proved anew, in 6 s. The relay then takes 4 s to choose the larger size. |
 | 3320821 | One of 30 robots stood for over 5 s, on a pool that could carry all roughly. | No fault lasts. `ride = "auto"` lets a quarter of the robots wait so that the rest ride smoothly, and the search does not allow for that. |
+| 3320867, 3320981 | Half of the usual pace, 7 to 12 s after the last fault. | The server had restarted, or had never yet had good frames, so its batches were still being proved. A cold start is as slow. For the same reason, a fleet that batches has only two thirds of its pace 5 s after half of its servers return. |
 | 3310571 | Four of 30 robots drove 2.5 s after a spell of 311 ms of delay. | The airtime took the delay for a jam, and cut its room to under one robot's need. From there it only doubles each second. |
 | 871075 | Neither robot drove after two slow spells. | The search's own. The spells overlap, so the model is 582 times slower, and takes 20 s to give up a call. All four slots were in such calls until 13 s after the last fault. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |

@@ -56,6 +56,18 @@ TEST(Recovery, APoolThatWasFarTooSlowIsSoonAllInUse) {
   EXPECT_GT(fresh_share, 0.75);
 }
 
+TEST(Recovery, AWrongServerThatIsMostOfThePoolIsProbedOften) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 20
+    duration_s = 1
+    relays.count = 1
+    robots = [{count = 5, frame_kb = 1, trip_m = [50, 60]}]
+    servers = [{count = 1, slots = 4, median_ms = 150, sigma = 0.04, tail_share = 0},
+               {name = "spare", count = 1, median_ms = 300, sigma = 0.04, tail_share = 0}]
+    faults = [{at_s = 3, for_s = 15, kind = "wrong_plans", target = "pool"}])",
+                             0.6);
+}
+
 // The first to mend is in a call that began in a far worse spell, and cannot be cancelled.
 TEST(Recovery, OtherServersAreProbedWhileTheOnlyQuickOneIsStuck) {
   expect_fresh_on_every_seed(R"(

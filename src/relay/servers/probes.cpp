@@ -11,11 +11,15 @@ constexpr int kCallsBetweenProbes = 12;
 constexpr Duration kShortestProbePeriod = 300ms;
 constexpr Duration kLongestProbePeriod = 30s;
 constexpr Duration kLongestBrokenPeriod = 4s;
+constexpr Duration kLongestNeededPeriod = 700ms;
 
 }  // namespace
 
 void Probes::sweep(Instant now) {
   due_.clear();
+  int usable = 0;
+  for (const Tier& tier : pool_.tiers()) usable += tier.slots();
+  most_are_out_ = pool_.is_short() && 2 * usable <= pool_.slots({});
   for (ServerLink& server : pool_.servers()) {
     if (!server.serving(now)) continue;
     const bool due = server.idle() > 0 && is_due(now, server);
@@ -52,7 +56,7 @@ bool Probes::is_due(Instant now, const ServerLink& server) const {
   if (server.free() == 0) period = std::min(4 * period, kLongestProbePeriod);
   // Robots may be on their fallback for want of it, and no other relay's calls will show a mend.
   if ((server.erratic && breaker.doubted()) || breaker.was_wrong() || latency_of(server) == 0s)
-    period = std::min(period, kLongestBrokenPeriod);
+    period = std::min(period, most_are_out_ ? kLongestNeededPeriod : kLongestBrokenPeriod);
   // Others like it have work, and it is merely not needed.
   if (server.tier != nullptr && server.tier->in_use >= now - period && !may_have_mended &&
       !breaker.doubted() && latency_of(server) > 0s) {

@@ -36,6 +36,7 @@ class Probes {
   Pool& pool_;
   std::vector<LinkId> due_;  // The one that has gone longest without a call is last.
   bool stranded_ = true;
+  bool most_are_out_ = false;  // Of the slots, and robots wait for the rest.
   bool lacking_ = false;
 };
 

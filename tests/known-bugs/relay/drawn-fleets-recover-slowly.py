@@ -6,8 +6,7 @@
 import subprocess
 import sys
 
-seeds = [1, 2] if "--control" in sys.argv else [871075, 881158, 881163, 881418, 882173, 910845,
-                                                7710128, 7710419, 7710573, 7720216, 7720280]
+seeds = [1, 2] if "--control" in sys.argv else [7710573, 3310571, 3320821, 3320867, 3320981]
 slow = [seed for seed in seeds
         if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
                            "--property", "recovery"]).returncode != 0]
