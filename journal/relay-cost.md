@@ -1,5 +1,7 @@
 # The cost of a relay
 
+Area: relay. Status: current.
+
 The targets for one core were 400 robots sending every frame (aim 1,000) and 1,250 paced (aim 2,500),
 with 2 ms in the relay at p99 (aim 0.5). A lone relay at expiry 500 meets all three, and none of the
 aims: 2,500 robots keep up in most runs, but with a p99 of several milliseconds. With standbys, or at
@@ -36,6 +38,29 @@ sweep, 0.7 to share out and pace, and 0.25 to ask for frames. Nearly all of it w
 In six alternating runs the p99 went from 2.6 ms (2.0 to 4.8) to 1.3 (0.6 to 3.1), with the same CPU.
 In three with two relays it went from 3.7 (3.5 to 7.2) to 2.9 (2.2 to 5.0). Pacing a slice of the robots
 at a time would shorten the hold further, but turns are decided by comparing all robots.
+
+At 2,500 robots the holds had grown again, to 2.0 ms for a steering and 2.7 for a sweep, which walked the robots nine times and the servers eight.
+
+| change | what it gave | kept |
+| --- | --- | --- |
+| a sweep in three steps, 4 ms apart | its longest hold is about 1 ms | yes |
+| walks follow a vector, and not the map's own list | finding the able robots fell from 0.38 ms to under 0.15, and so did dropping stale frames. Walks with more work gained a tenth to a quarter | yes |
+| steering 25 µs less often for each robot, beyond 800 | with 1,500 that all drive, 26 times a second in place of 46, which saves about 4% of a core. Fresh ticks stayed at 99% | yes |
+| huge pages, a third time | the periodic work fell from 7.6% of a core to 6.9, for a quarter more memory | no |
+
+The host was too busy to show these in the p99, which ranged from 5 to 24 ms with or without them. Without real-time priority, waits for the core alone add 4 ms to one echo in ten.
+What is left is OpenSSL (27%), the kernel (19%), and copying and allocating (14%).
+
+Alternately with 0.4.0, under today's robots and servers, at real-time priority:
+
+| load | 0.4.0: CPU, p99 in ms, robots on a plan | now |
+| --- | --- | --- |
+| 2,500 robots | 75%, 30, 362; 77%, 35, 355 | 69%, 15, 389; 70%, 17, 392; 67%, 24, 379 |
+| 1,500 at expiry 1,500 | 68%, 26, 1,471; 86%, 161, 560 | 43%, 7, 1,478; 46%, 6, 1,479; 46%, 5, 1,478 |
+| 1,500 that batch | 78%, 41, 1,244; 86%, 39, 1,275 | 72%, 47, 1,410; 68%, 79, 1,308; 81%, 76, 1,390 |
+| 4,500 that batch | 100%, 391, 94; 96%, 386, 207 | 84%, 57, 1,428; 88%, 59, 1,636; 90%, 77, 1,320 |
+| 600 with 240 kB frames | 75%, 6, 93; 73%, 7, 92 | 72%, 11, 93; 74%, 11, 91; in a third run the relay did not start |
+| 1,200 with 240 kB frames | 86%, 66, 94; 84%, 72, 70 | 83%, 45, 91; 79%, 17, 126; 84%, 70, 83 |
 
 ## Memory
 
