@@ -42,7 +42,10 @@ Each is the simulated fleet of its test, before and after its own mend.
 | A quota of processor time passed for a batcher | both end calls together | a batcher's call outlives one such bunch at most | 1 slot of 16, in 4 of 4 real runs | in 1 of 10 |
 | A size's first trial held the only slot | it had no limit, in case it compiled | it is given up after 0.5 s, then 1 s, where the model can | over 2 s more wait | 0.1 s |
 
-The last case in ten came from robots whose frames keep their phases, so that every other period of the quota ends no call. In a model of that fleet, 40 of 200 runs ended with the verdict of a batcher.
+The first mend had no margin: over 16 draws of the hangs, the other robot kept 0.914 to 0.987, and under 0.95 in four. A robot now counts as at fault once a quarter more of its slot time is overdue than the others', where
+it took two fifths. The same draws give 0.951 to 0.996, and 15 of them over 0.98.
+
+Under a quota, the last case in ten came from robots whose frames keep their phases, so that every other period of the quota ends no call. In a model of that fleet, 40 of 200 runs ended with the verdict of a batcher.
 The rule is now that a batcher's bunches lie at least its quickest call apart, and none of the 200 does. A model whose calls take under one period of its quota can still pass for a batcher. One that states its width never does.
 
 ## Still open

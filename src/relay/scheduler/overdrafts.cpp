@@ -9,7 +9,7 @@ namespace {
 
 // The part of its slot time that is overdue, beyond that of the other robots. A model's tail, or a
 // spell that all meet, is no robot's fault.
-constexpr double kOwnFault = 0.4;
+constexpr double kOwnFault = 0.25;
 // Slots. No robot sits out for one call, however small its share, nor for long.
 constexpr double kLeastOverdue = 0.25;
 constexpr double kMayHang = 1.25;  // Of a call's usual time.
