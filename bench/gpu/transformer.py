@@ -4,6 +4,8 @@ It is meant to cost and to round as the real one does: an image encoder, a langu
 reads the pictures and the prompt once, and a smaller expert that denoises 50 steps ten times over.
 """
 
+# Debian 12's PyTorch, whose types are checked, is older than this needs.
+# mypy: disable-error-code="attr-defined, no-untyped-call"
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
