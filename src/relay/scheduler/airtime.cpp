@@ -40,6 +40,9 @@ constexpr double kFramesInAJam = 3;  // That one waits for, at least.
 // grows by this power of how much slower than usual it sends.
 constexpr double kSlowerEarns = 0.3;
 constexpr double kMostSlower = 8;
+// That costs metres, so it comes in only as the cell lacks this much of the air that is wanted.
+constexpr double kStarvedFrom = 0.65;
+constexpr double kStarvedAt = 0.8;
 // Frames that meet collide and hold each other up, so a later frame is mostly the lesser harm. It
 // is less so for a robot that takes much of its cell, and calls too often to regain its speed.
 constexpr double kLaterCostsS = 3;
@@ -114,7 +117,8 @@ double sparest_calls(const RobotLink& robot) {
 double weight_on_air(const RobotLink& robot) {
   const double rate = 1e3 * robot.profile().radio().kbit_s();
   const double slower = rate > 0 ? std::clamp(kUsualBitsEachS / rate, 1.0, kMostSlower) : 1;
-  return robot.weight() * std::pow(slower, kSlowerEarns);
+  const double starved = (robot.air.cell->lack.share - kStarvedFrom) / (kStarvedAt - kStarvedFrom);
+  return robot.weight() * std::pow(slower, kSlowerEarns * std::clamp(starved, 0.0, 1.0));
 }
 
 double later_costs(const RobotLink& robot) {
