@@ -34,6 +34,7 @@ Grants alone mend nothing on a radio: the booked rate of a crowded cell is itsel
 
 ## The result
 
+[A ceiling](air-ceiling.md) has since raised these.
 Seed 7, which nothing was tuned on, for 120 s. The aims were 88, 96, 90, 99, 87 and 80%, so four are missed by 3 to 6 points.
 
 | scenario | per server-s | of private | longest wait, s | jolts a metre | stops in 100 m | air: mean, fullest cell |
@@ -80,6 +81,7 @@ second each, and under 2.5 on one slow cell. The fake model cannot show what tha
 
 ## Open
 
-- Robots that [start together in a swamped cell](bugs/handshakes-swamp-a-cell.md) drive a quarter less at first with four relays than with one.
-- A robot whose frames take its second radio is still booked on the cell that it names.
+- Robots that [start together in a swamped cell](bugs/handshakes-swamp-a-cell.md) drive a fifth less at first with four relays than with one.
+- Where robots name no cell, seconds of great delay and loss can pass for a jam, and the limit then takes 5 s to lift: `leash sim --replay 3310571`.
+  Lifting it once one turn carried more than all had in the jam did not help, since one turn had been all that crossed.
 - Access points on one channel are booked apart, until frames queue.

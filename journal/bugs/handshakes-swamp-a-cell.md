@@ -14,8 +14,9 @@ One bit of the hello's nonce tells the relay which. Marking every attempt drove 
 
 **Test.** `Airtime.RobotsThatStartTogetherInASwampedCellDriveWithFourRelaysToo`, `Networks.ADialSucceedsWhereOnlyMarkedOrOnlyUnmarkedPacketsPass`.
 
-**What is left.** Four relays drive about three quarters as far as one. Each books the whole cell until it has heard from the others, so a third
-of the robots seem too late after the first jam, and trials clear about one every two seconds. Standbys' heartbeats take air too.
+**What is left.** Each relay books the whole cell until it has heard from the others, so the cell jams once. A third of the robots then seemed too late
+for 20 s, since trials are few. Relays now forget a lateness that came with a jam. Four relays drive 173 m and one 210, as means of six seeds.
+Booking a quarter of the cell for the first second gained nothing.
 
 With real processes, the same fleet's status said that a call "took 1 ms". An untimed server took its pace from a call that was given up
 at once. Such a call now sets no pace: `RecordTest.AFirstCallThatHadNoTimeSetsNoPace`. The status also called sound servers too slow:

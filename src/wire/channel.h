@@ -56,6 +56,8 @@ class Channel {
 
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] InterfaceUse interface_use() const { return network_->interface_use(link_); }
+  // A burst that is slow to arrive then gets receipts, or a robot would take this end for dead.
+  void reassure_sender() { reassured_ = Instant::min(); }
 
  private:
   void give_up_oldest();
@@ -72,7 +74,7 @@ class Channel {
   Path path_;
   std::vector<Assembly> assemblies_;
   std::uint32_t cut_short_ = 0;
-  Instant reassured_ = Instant::min();  // When a slow burst last got a receipt.
+  Instant reassured_ = kNever;  // When a slow burst last got a receipt, if they get any.
   Duration spread_{};
   std::unique_ptr<Arrivals> begun_;  // The numbers of messages in parts. Most links see none.
   Arrivals arrivals_;

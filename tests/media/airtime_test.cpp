@@ -41,7 +41,7 @@ TEST(Airtime, RobotsThatStartTogetherInASwampedCellDriveWithFourRelaysToo) {
     }
     return metres;
   };
-  // The share is 0.76 in the mean, give or take 0.09. With no marked handshakes it is under 0.05.
+  // The share is 0.82 in the mean, give or take 0.05. With no marked handshakes it is under 0.05.
   EXPECT_GT(metres_with(4), 0.67 * metres_with(1));
 }
 

@@ -94,7 +94,8 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   echo.set_broken(parts_.pool.health.broken());
   // A standby makes no calls, so it would never see its servers mend.
   const bool shunned = echo.broken() || robot.cause == wire::TOO_LATE;
-  if (shunned && !robot.attached() && robot.heard() - kBetweenSamples >= sample_asked_) {
+  if (shunned && !robot.attached() && parts_.pool.probes.wants_frames(robot.heard()) &&
+      robot.heard() - kBetweenSamples >= sample_asked_) {
     echo.set_wants_sample(true);
     sample_asked_ = robot.heard();
   }
