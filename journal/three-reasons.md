@@ -18,10 +18,12 @@ A robot moves because its relay is dead, because the standby has been clearly be
   and only once no frame at all arrived.
 - **Servers.** Each echo has a digest of the servers that the relay hears. If two relays hear the same ones, nothing that they say of them moves a robot.
   A relay also says plainly that its servers are broken, where it used to report a false single slot.
-- **Large sites.** Beyond four cells, hashing deals servers out, and relays differ by a quarter through chance alone. Robots followed the luckiest. The standby must now hear twice as many slots.
+- **Large sites.** Beyond four cells, hashing deals servers out, and relays differ by a quarter through chance alone. Robots followed the luckiest. The standby must now hear four times as many slots.
 
 With 10,000 batching robots on 100 relays (seconds 12 to 18, one seed), the fullest relay had 188 robots where the mean was 100. Before, it had 852 where the mean was 124.
-In 40 s of `everyday`, `batching` and `cameras` on shared radios, robots moved 0, 0 and 57 times. Both comparisons include the thinner heartbeats and the booking of airtime.
+That was with twice as many slots. At 20,000 it still left one of the first relays to steer with 771 robots, where the mean was 200: a robot would
+not go home to under half as many slots. With bounds of 4 and 0.3 the fullest has 237 (seconds 14 to 18, one seed), and the fleet drives as far.
+In 40 s of `everyday`, `batching` and `cameras` on shared radios, robots moved 0, 0 and 57 times. That and the figures at 10,000 include the thinner heartbeats and the booking of airtime.
 
 ## What failed
 
