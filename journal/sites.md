@@ -59,6 +59,10 @@ A server then goes by its own record of the last 10 s. The same rule gives sites
 it holds nothing, the others keep over 85% of what they are owed. With turns a quarter as eager they kept 83%. The liar gets the rest of the servers that link to
 it, which is an open bug.
 
+Two mends for that were weighed, and not built. Letting only a hashed share of servers lend to a capped site needs the pool's size, which no server knows.
+Or honest relays could add up the loans that servers report, and accuse a site that passes its cap. But the liar could then accuse honest sites, and in a large region no relay hears
+enough servers to count. [region.md](region.md) has later changes to the levels, and the whole region's figures.
+
 ## Faults
 
 `bench/media.py tenth --seeds 7301`, a seed that nothing was tuned on. No promise was broken. Sites did not yet book their lines, or choose a smooth ride.
