@@ -11,4 +11,8 @@ were better, so the 32 never came.
 
 **What failed.** Reporting the known row's share of each call as a wait, so that the server would not seem slow for those 32, gave 1,858, 451 and 428.
 
+**What the false price had hidden.** On six slots of 321 ms (the search's `batching` seed 10), relays now chose pairs, which seldom filled, and drove 0.174 m per server-second
+against 0.213 with single calls. A size's worth now allows for the chance that no other frame comes while the robot can wait. That fleet drives 0.205, and sites 69, 94 and 65 drive 1,979 m, 471 and 385.
+The length of that wait is fitted. With half a frame's period, sites 94 and 65 went back to single calls. With one period whatever the stride, so did the search's seed 28, at a cost of 6%.
+
 **Test.** `Batches.AreAskedForThoughALoadsFirstOnesHaveAKnownRow`.
