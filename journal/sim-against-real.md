@@ -1,5 +1,7 @@
 # Does the simulator predict real processes?
 
+Area: lab. Status: current.
+
 Three things said that it did not. `wifi-mixed` collapsed in `leash sim` and not in `leash run`. Real processes
 on one machine drove 3 to 6% less far. And 10,000 robots on real machines drove 0.21 m per server-second, where
 the simulator gave 0.28.
@@ -57,6 +59,9 @@ average was 80, and answers took 1.2 ms to pass a relay, in place of 0.2. Before
 ahead of that load, they took 4 ms and it gave 0.160 to 0.186. The last of the three runs broke P4 once: a command
 left 1.07 ms late, unseen by the bare timer, and a whole step of the brake followed on time. In the second, one
 robot never had a turn, which no simulated run showed.
+
+With the blend and the renewal, 40 strict boards drove 0.100 as real processes and 0.098 simulated (60 s, one seed, three cores of a busy machine). No stage's mean differed
+by over 0.5 ms. A whole fleet on one machine has come 7% under the simulator, which about 4 ms of waiting for cores or the disk would explain. That was not measured.
 
 ## Between machines: `[network]`
 
