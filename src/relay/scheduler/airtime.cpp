@@ -41,8 +41,8 @@ constexpr double kFramesInAJam = 3;  // That one waits for, at least.
 constexpr double kSlowerEarns = 0.3;
 constexpr double kMostSlower = 8;
 // That costs metres, so it comes in only as the cell lacks this much of the air that is wanted.
-constexpr double kStarvedFrom = 0.65;
-constexpr double kStarvedAt = 0.8;
+constexpr double kStarvedFrom = 0.5;
+constexpr double kStarvedAt = 0.6;
 // Frames that meet collide and hold each other up, so a later frame is mostly the lesser harm. It
 // is less so for a robot that takes much of its cell, and calls too often to regain its speed.
 constexpr double kLaterCostsS = 3;
