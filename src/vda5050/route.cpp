@@ -179,11 +179,11 @@ bool Route::end_step(const Facts& facts) {
                   task.reason, away_m));
 }
 
-// Between two poses the robot drove a line, which may cross several nodes. A pose that is further
-// than it could have driven is a correction, and crosses none.
+// Between two poses the robot drove a line, which may cross several nodes. A pose that is much
+// further than it could have driven is a correction, and crosses none.
 bool Route::traverse(const Pose& pose) {
-  const double seconds = to_seconds(std::min(pose.seen - before_.seen, kPoseLasts));
-  Pose from = distance(before_, pose) <= 2 * settings_.top_m_s() * seconds ? before_ : pose;
+  const double seconds = to_seconds(std::min(pose.seen - before_.seen, kPoseLasts) + kReaction);
+  Pose from = distance(before_, pose) <= settings_.top_m_s() * seconds ? before_ : pose;
   const std::size_t left = ahead_.size();
   while (last_.actions.empty() && !ahead_.empty() && ahead_.front().released) {
     from = nearest(pose, from, ahead_.front());

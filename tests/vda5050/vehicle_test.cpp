@@ -219,7 +219,7 @@ TEST_F(VehicleTest, NodesThatArePassedBetweenTwoFramesAreTraversed) {
   move_to(11);  // No drive is that quick, so this one passed nothing.
   move_to(10);
   EXPECT_EQ(nodes(), "n1 n2 n3 n4");
-  move_to(10.09);
+  move_to(10.3);  // Poses are not quite as of their times.
   EXPECT_EQ(nodes(), "n4");
   EXPECT_EQ(task(), "");
 }
