@@ -43,7 +43,7 @@ def read_commands(path: Path) -> Commands:
                     seconds(row["time"]), (float(row["v"]), float(row["w"])),
                     row["source"] == "plan"))
     for of_boot in commands.values():
-        of_boot.sort()
+        of_boot[:] = sorted(set(of_boot))  # A robot's own folder and its archive may both be named.
     return commands
 
 
@@ -59,7 +59,8 @@ def make_rows(frames: Path, commands: Commands, steps: int,
     episodes: dict[tuple[str, int], tuple[int, float]] = {}
     lengths: dict[int, int] = defaultdict(int)
     with frames.open(encoding="utf-8") as lines:
-        for frame in map(json.loads, lines):
+        once = {(frame["boot"], frame["frame"]): frame for frame in map(json.loads, lines)}
+        for frame in sorted(once.values(), key=lambda frame: (frame["robot"], frame["time"])):
             time = seconds(frame["time"])
             after = [command for step in range(steps) if (
                 command := command_at(commands[frame["boot"]], time + (step + 0.5) * step_s))]

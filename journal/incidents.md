@@ -25,8 +25,10 @@ Writing every frame to the card all day would be 31 GB of 24 kB frames. So frame
   so a crash loop gains nothing but a mark's clip.
 - **Finding halts.** The first version used the status, which is told once for each batch of tick reports. By reading, a parked robot's press of one tick could fall between two. Each report is now watched. The ROS bridge's halt at each start made a clip too, until the robot had to have run free first.
 - **The log's syncs.** They share the card, so a clip is written 128 kB at a time, with rests four times as long. With a clip's sync stuck for good, a real robot drove on, in bounded memory. The effect on a real SD card was not measured.
+  On an imitated one (one sync at a time, of 8 ms and 4 MB/s), a robot with 59 kB frames at 30 Hz drove 0.50 m/s before and during a clip. A ring with no budget cost it more: 0.44 m/s throughout.
 - **The archive.** At 64 kB/s a clip takes three minutes, and the archive is promised to be a minute behind at most. Sent as one segment is, a clip would have broken that. So clips go in parts, 20 s at a time, between calls for the log.
   A stop of a whole site would have 60 robots of one cell send 30 Mbit/s of clips, so clips slow down while the relay calls the cell full. That case was not run at scale.
+  Four real robots that nearly filled a link of 6 Mbit/s lost 4% of their metres in the 90 s after a mark, in one run: each return to the full rate overfills the link for a moment.
 
 ## Export
 

@@ -23,4 +23,7 @@ The first write to each block of an `fallocate` costs a commit of ext4's journal
 `images_gb_a_day` gives the images a budget. At 2, a robot sent 4.9 GB a day in all, against 20. The budget accrues evenly, since one that ran out at noon would leave
 the afternoon's incidents with no image. Nothing is saved across a restart, so a robot that keeps crashing gains nothing.
 
-**What is left.** No real card was measured, and images have no budget by default.
+The budget was at first off by default, since an incident may need any one image. It is now 2. Clips keep an incident's frames, and at 15 plans a second an unthinned ring is written over in three minutes, before anyone
+has copied it. The default spares each start's first 64 MB, so that a trial can be replayed whole. A robot that restarts every few minutes therefore has no budget unless its config states one.
+
+**What is left.** No real card was measured.

@@ -6,7 +6,8 @@
 namespace leash::archive {
 namespace {
 
-constexpr const char* kIncomingClip = "clip.part";
+using log::kIncomingClip;
+
 // Robots halt once their records have nowhere to go, so the last of the disk is kept for those.
 constexpr std::uint64_t kRoomForRecords = 1'000'000'000;
 

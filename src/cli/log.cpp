@@ -96,7 +96,7 @@ Result<Exit> verify(const LogFlags& arguments) {
       continue;
     }
     if (awaits_first_segment(folder)) {
-      std::cout << folder.string() << " is empty, and was passed over\n";
+      std::cout << folder.string() << " has no records yet, and was passed over\n";
       continue;
     }
     if (has_lost_all(folder)) {
@@ -261,13 +261,14 @@ Result<Exit> export_logs(const LogFlags& arguments) {
 }
 
 Result<Exit> list_clips(const LogFlags& arguments) {
-  const std::vector<fs::path> folders = logs_among(arguments.folders);
-  const log::Window window = TRY(read_window(folders, arguments.from, arguments.to));
+  const log::Window window =
+      TRY(read_window(logs_among(arguments.folders), arguments.from, arguments.to));
   log::Findings findings;
   std::ostringstream list;
-  for (const fs::path& folder : folders) {
-    const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
-    findings.add(TRY(log::show_clips(*disk, window, list)));
+  for (const fs::path& folder : arguments.folders) {
+    if (is_beside_logs(folder)) continue;
+    const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
+    findings.add(TRY(log::show_clips(*disk, folder.string(), window, list)));
   }
   std::cout << (list.str().empty() ? "No clip is here, though a robot may still be sending one\n"
                                    : list.str());

@@ -30,7 +30,8 @@ bool is_beside_logs(const std::filesystem::path& path) {
 bool awaits_first_segment(const std::filesystem::path& folder) {
   const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
   return files && std::ranges::all_of(*files, [](const io::FileInfo& file) {
-           return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension);
+           return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension) ||
+                  file.name == log::kIncomingClip || log::parse_clip(file);
          });
 }
 

@@ -1,4 +1,4 @@
-// A throwaway site in one folder: keys, configs, a relay, a server and the live page.
+// A throwaway site in one folder: keys, configs, a relay, a server, an archive and the live page.
 #include <unistd.h>
 
 #include <fstream>
@@ -6,10 +6,12 @@
 #include <memory>
 #include <sstream>
 
+#include "archive/service.h"
 #include "base/random.h"
 #include "cli/command.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
+#include "io/net/address.h"
 #include "io/replace_file.h"
 #include "lab/run/child.h"
 #include "lab/run/signals.h"
@@ -27,6 +29,7 @@ struct SandboxFlags {
   fs::path folder;
   std::string model = "ws://127.0.0.1:8000";
   std::string address = "127.0.0.1:7300";
+  std::string archive;
   int robots = 1;
   bool pretend = false;
   std::vector<std::string> settings;
@@ -47,14 +50,28 @@ Result<std::map<std::string, ConfigKeys>> config_keys(const SandboxFlags& flags)
       {"server", {{"relays", relays}, {"model.url", fmt::format("{:?}", flags.model)}}},
       {"robot", {{"relays", relays}, {"log.keep_days", "7"}}}};
   if (flags.pretend) kinds["robot"]["hardware"] = R"("pretend")";
+  if (!flags.archive.empty()) {
+    if (const auto split = io::split_address(flags.archive); !split)
+      return fail("--archive: {}", split.error().message);
+    const std::string listen = fmt::format("{:?}", flags.archive);
+    kinds["archive"] = {{"folder", R"("archive")"},
+                        {"keyring", kinds["relay"]["keyring"]},
+                        {"listen", listen},
+                        {"relays", relays}};
+    kinds["robot"]["log.archive"] = listen;
+    if (flags.pretend) {
+      kinds["archive"]["hardware"] = R"("pretend")";
+      kinds["robot"]["log.archive_kb_s"] = "100000";  // There is no radio to spare.
+    }
+  }
   for (const std::string& setting : flags.settings) {
     const std::size_t dot = setting.find('.');
     const std::size_t equals = setting.find('=');
     const auto kind = kinds.find(setting.substr(0, dot));
     if (kind == kinds.end() || equals == std::string::npos) {
       return fail(
-          "--set {}: write relay, server or robot, a key of its config, and a value in TOML, like "
-          "robot.limits.expire_after_ms=1500",
+          "--set {}: write relay, server, robot or (with --archive) archive, a key of its config, "
+          "and a value in TOML, like robot.limits.expire_after_ms=1500",
           setting);
     }
     const std::size_t last = setting.find_last_not_of(' ', equals - 1);
@@ -123,6 +140,7 @@ Result<> write_sandbox(const SandboxFlags& flags) {
   TRY(add_node("server", "server"));
   TRY(add_node("operator", "operator"));
   for (int i = 1; i <= flags.robots; ++i) TRY(add_node("robot", fmt::format("robot-{}", i)));
+  if (kinds.contains("archive")) TRY(write_config(flags.folder / "archive.toml", kinds["archive"]));
   return write_config(flags.folder / "relay.toml", kinds["relay"]);
 }
 
@@ -130,6 +148,11 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
   TRY(write_sandbox(flags));
   const auto relay = TRY(host::load_config(flags.folder / "relay.toml", host::read_relay_config));
   TRY(host::load_config(flags.folder / "server.toml", host::read_server_config));
+  std::vector<std::string> nodes{"relay", "server"};
+  if (!flags.archive.empty()) {
+    TRY(host::load_config(flags.folder / "archive.toml", archive::read_service_config));
+    nodes.emplace_back("archive");
+  }
   if (const Result<ops::Port> free = ops::Port::open(relay.http); !free) {
     return fail("{}; choose another port with --address", free.error().message);
   }
@@ -137,7 +160,7 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
   const sigset_t ends = lab::signal_set({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
   sigprocmask(SIG_BLOCK, &ends, nullptr);
   std::map<std::string, lab::Child> children;
-  for (const std::string node : {"relay", "server"}) {
+  for (const std::string& node : nodes) {
     children.emplace(node, TRY(start_command({node, flags.folder / (node + ".toml")})));
   }
   const ops::Port page = TRY(ops::Port::open("127.0.0.1:0"));
@@ -176,6 +199,8 @@ void add_sandbox(CLI::App& app) {
   command.add_flag("--pretend", flags->pretend, "The robots are simulated");
   command.add_option("--address", flags->address, "Where robots reach the relay, on this computer")
       ->capture_default_str();
+  command.add_option("--archive", flags->archive,
+                     "Also run an archive at this address, like 127.0.0.1:7310");
   command.add_option("--set", flags->settings, "Like server.slots=4; may be repeated")
       ->allow_extra_args(false);
 }

@@ -18,6 +18,8 @@ inline constexpr std::uint64_t kMinClipsBytes = 8'000'000;
 inline constexpr std::uint64_t kMaxClipFileBytes = 32'000'000;
 // A file is closed so long after it was made. A clip that goes on takes another.
 inline constexpr Duration kLongestClipFile = 60s;
+// In an archive, the clip that is on its way.
+inline constexpr const char* kIncomingClip = "clip.part";
 
 struct ClipFile {
   std::string name;

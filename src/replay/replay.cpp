@@ -89,7 +89,7 @@ Replay::Replay(const models::Config& config, std::ostream* table) : config_(conf
 Result<> Replay::add_robot(io::Disk& disk, log::Window window) {
   const std::string robot = TRY(log::name_of_robot(disk));
   return log::for_each_frame(disk, window, std::bind_front(&Replay::take, this, robot))
-      .map([](auto&&) {});
+      .map([this](const log::Findings& found) { findings_.add(found); });
 }
 
 Result<> Replay::connect() {
@@ -131,6 +131,8 @@ Result<> Replay::take(const std::string& robot, const log::KeptFrame& frame) {
     ++too_old_;
     return {};
   }
+  // A robot's own folder and its archive may both have it.
+  if (!replayed_.emplace(frame.image.boot(), frame.image.frame()).second) return {};
   TRY(connect());
   const log::Schedule& logged = *frame.plan;
   const std::string which = fmt::format("frame {} of {} at {}", frame.image.frame(),
@@ -181,6 +183,7 @@ Result<std::string> Replay::summary() const {
   if (too_old_ > 0) {
     text += fmt::format("skipped  {} that an earlier release kept without their state\n", too_old_);
   }
+  for (const std::string& damage : findings_.damage) text += fmt::format("skipped  {}\n", damage);
   return text;
 }
 

@@ -44,6 +44,8 @@ class Replay {
   models::Echoes echoes_;
   std::unique_ptr<models::Client> client_;
   std::unique_ptr<models::Caller> caller_;  // Null until it has warmed up, and after an error.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> replayed_;  // Boots and frames.
+  log::Findings findings_;
   Differences speed_;
   Differences turn_rate_;
   std::set<std::string> logged_versions_;

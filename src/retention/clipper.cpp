@@ -74,15 +74,23 @@ void Clipper::add(Shot shot) {
   const bool shares_goal = !held_.empty() && held_.back().shot.goal == shot.goal;
   const std::size_t bytes = shot.bytes() + (shares_goal ? 0 : goal_bytes);
   held_.push_back({std::move(shot), bytes});
-  for (held_bytes_ += bytes; held_bytes_ > settings_.memory_bytes;) take_oldest();
+  for (held_bytes_ += bytes; held_bytes_ > settings_.memory_bytes;) {
+    // While a slow card catches up, what came after the clip must not push the clip out.
+    const auto spare = std::ranges::partition_point(
+        held_, [this](const Held& one) { return one.shot.captured <= until_; });
+    take(spare == held_.end() ? held_.begin() : spare);
+  }
 }
 
 Result<> Clipper::begin(const Incident& incident) {
   accrue(incident.at - std::exchange(allowed_at_, incident.at));
-  if (allowance_ < (incident.is_mark ? 0 : accrued(settings_, kAllowanceSpan) / 2)) {
+  // One halt's clip may be larger than all the savings.
+  if (incident.is_mark ? allowance_ < 0 && last_was_mark_
+                       : allowance_ < accrued(settings_, kAllowanceSpan) / 2) {
     return fail("{}clips_gb_a_day is spent for now",
                 incident.is_mark ? "" : "the half that halts may use of ");
   }
+  last_was_mark_ = incident.is_mark;
   forget_before(incident.at - kBefore);
   until_ = incident.at + kAfter;
   log::Image note;
@@ -96,15 +104,17 @@ Result<> Clipper::begin(const Incident& incident) {
 Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   if (now < next_write_ && !ending && !owes_a_whole_write()) return false;
   next_write_ = now + kClipWritePeriod;
-  std::string blocks = take_blocks();
-  const bool is_over = !owes_a_frame() && (ending || now - kLastFrameComesWithin > until_);
+  // Readers go by the time in a file's name, so a clock that is set also starts a new one.
+  const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
+  std::string blocks = is_aged ? "" : take_blocks();
+  const bool is_over =
+      is_aged || (!owes_a_frame() && (ending || now - kLastFrameComesWithin > until_));
   if (blocks.empty() && (!file_ || !is_over)) {
     std::ignore = shelf_.leave_room();
     return false;
   }
-  if (!file_) file_ends_ = now + log::kLongestClipFile;
-  const bool closes = is_over || now >= file_ends_ ||
-                      file_bytes_ + blocks.size() + kLargestWrite > shelf_.file_bytes();
+  if (!file_) file_made_ = wall;
+  const bool closes = is_over || file_bytes_ + blocks.size() + kLargestWrite > shelf_.file_bytes();
   if (closes) {
     log::Image end;
     end.set_ends_file(true);
@@ -129,7 +139,7 @@ Result<> Clipper::write(WallTime wall, const std::string& blocks) {
 std::string Clipper::take_blocks() {
   std::string blocks = std::exchange(incidents_, {});
   while (blocks.size() < kSyncBytes && owes_a_frame()) {
-    Shot shot = take_oldest();
+    Shot shot = take(held_.begin());
     const std::uint64_t goal = shot.image.goal_digest();
     if (std::exchange(goal_in_file_, goal) != goal && shot.goal) shot.image.set_goal(*shot.goal);
     blocks += block_of(shot.image);
@@ -143,15 +153,17 @@ bool Clipper::owes_a_frame() const {
 
 bool Clipper::owes_a_whole_write() const { return owes_a_frame() && held_bytes_ >= kSyncBytes; }
 
-Shot Clipper::take_oldest() {
-  Held oldest = std::move(held_.front());
-  held_.pop_front();
-  held_bytes_ -= oldest.bytes;
-  return std::move(oldest.shot);
+Shot Clipper::take(const std::deque<Held>::iterator& one) {
+  Held taken = std::move(*one);
+  held_.erase(one);
+  held_bytes_ -= taken.bytes;
+  return std::move(taken.shot);
 }
 
 void Clipper::forget_before(Instant captured) {
-  while (!held_.empty() && !owes_a_frame() && held_.front().shot.captured < captured) take_oldest();
+  while (!held_.empty() && !owes_a_frame() && held_.front().shot.captured < captured) {
+    take(held_.begin());
+  }
 }
 
 }  // namespace leash::retention

@@ -58,10 +58,15 @@ class Clipper {
   Result<bool> write_some(Instant now, WallTime wall, bool ending = false);
 
  private:
+  struct Held {
+    Shot shot;
+    std::size_t bytes = 0;
+  };
+
   void accrue(Duration time);
   [[nodiscard]] bool owes_a_frame() const;
   [[nodiscard]] bool owes_a_whole_write() const;
-  Shot take_oldest();
+  Shot take(const std::deque<Held>::iterator& one);
   void forget_before(Instant captured);
   std::string take_blocks();
   Result<> write(WallTime wall, const std::string& blocks);
@@ -70,10 +75,6 @@ class Clipper {
   BootId boot_;
   log::ClipShelf shelf_;
   jpeg::Encoder encoder_;
-  struct Held {
-    Shot shot;
-    std::size_t bytes = 0;
-  };
   std::deque<Held> held_;  // Oldest first.
   std::size_t held_bytes_ = 0;
   std::string incidents_;           // As blocks that have yet to be written.
@@ -81,10 +82,11 @@ class Clipper {
   Instant next_write_ = Instant::min();
   std::unique_ptr<io::File> file_;
   std::uint64_t file_bytes_ = 0;
-  Instant file_ends_;
+  WallTime file_made_;
   std::uint64_t goal_in_file_ = 0;  // The digest of the last.
   double allowance_;                // In bytes. A clip that has begun may overdraw it.
   Instant allowed_at_;
+  bool last_was_mark_ = false;  // Of the incidents that got a clip.
 };
 
 }  // namespace leash::retention

@@ -49,9 +49,13 @@ void read_clip_settings(config::Table log, CustodySettings& settings) {
   }
   clips.memory_bytes = static_cast<std::uint64_t>(
       1e6 * log.number("clip_memory_mb", static_cast<double>(clips.memory_bytes) / 1e6, {2, 1e3}));
-  const double usual = std::min(clips.bytes_a_day, settings.image_bytes_a_day / 4);
+  const double all = 1e9 * log.number("images_gb_a_day", 2, {0.01, 1e4});
+  const double usual = std::min(clips.bytes_a_day, all / 4);
   clips.bytes_a_day = 1e9 * log.number("clips_gb_a_day", usual / 1e9, {0.001, 1e4});
-  if (clips.bytes_a_day >= settings.image_bytes_a_day) {
+  if (!log.has("images_gb_a_day")) return;
+  settings.image_bytes_a_day = all;
+  settings.free_image_bytes = 0;
+  if (clips.bytes_a_day >= all) {
     log.refuse("clips_gb_a_day", "is a part of images_gb_a_day, so it must be less than that");
   } else if (clips.disk_bytes > 0) {
     settings.image_bytes_a_day -= clips.bytes_a_day;
@@ -79,9 +83,7 @@ CustodySettings read_custody_settings(config::Table log) {
     log.refuse("images_mb",
                fmt::format("must be 0 or at least {}", log::kMinRingBytes / 1'000'000));
   }
-  if (log.has("images_gb_a_day")) {
-    settings.image_bytes_a_day = 1e9 * log.number("images_gb_a_day", 1, {0.01, 1e4});
-  }
+  settings.free_image_bytes = std::max(settings.free_image_bytes, settings.image_bytes);
   read_clip_settings(log, settings);
   return settings;
 }
@@ -91,15 +93,18 @@ std::string describe(const CustodySettings& settings) {
       fmt::format(" and only once the archive at {} has confirmed them", settings.archive);
   const bool has_clips = settings.clips.disk_bytes > 0;
   const std::string budget = fmt::format(
-      ", which{} take {:g} GB of writes a day at most", has_clips ? " with clips" : "",
-      (settings.image_bytes_a_day + (has_clips ? settings.clips.bytes_a_day : 0)) / 1e9);
+      ", which{} take {:g} GB of writes a day at most{}", has_clips ? " with clips" : "",
+      (settings.image_bytes_a_day + (has_clips ? settings.clips.bytes_a_day : 0)) / 1e9,
+      settings.free_image_bytes == 0
+          ? ""
+          : fmt::format(", after each start's first {} MB", settings.free_image_bytes / 1'000'000));
   const std::string clips =
       fmt::format("\n  keeps {} MB of clips, which take {:g} GB of writes a day at most",
                   settings.clips.disk_bytes / 1'000'000, settings.clips.bytes_a_day / 1e9);
   return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images{}{}",
                      settings.keep.count(), settings.archive.empty() ? "" : archived,
-                     settings.image_bytes / 1'000'000,
-                     std::isinf(settings.image_bytes_a_day) ? "" : budget, has_clips ? clips : "");
+                     settings.image_bytes / 1'000'000, settings.image_bytes == 0 ? "" : budget,
+                     has_clips ? clips : "");
 }
 
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
@@ -199,7 +204,9 @@ void Custodian::write_images(const std::stop_token& stop) {
     std::vector<log::Image> images = std::exchange(images_, {});
     lock.unlock();
     for (log::Image& image : images) {
-      if (!budget.allows_another(io::system_clock().now(), ring.bytes_sent())) break;
+      const std::uint64_t counted =
+          ring.bytes_sent() - std::min(ring.bytes_sent(), settings_.free_image_bytes);
+      if (!budget.allows_another(io::system_clock().now(), counted)) break;
       check(ring.add(std::move(image)));
     }
     if (stopping || std::chrono::steady_clock::now() >= sync_at) {

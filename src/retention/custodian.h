@@ -29,10 +29,12 @@ struct CustodySettings {
   double bytes_per_s = 64'000;
   std::chrono::days keep{};
   std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
-  // Images are left out to keep within this. Without a budget they wear the card by up to 33 GB a
-  // day. There is none by default, since an incident may need any one image. Set one on an SD card
-  // (journal/bugs/card-wear-understated.md).
-  double image_bytes_a_day = HUGE_VAL;
+  // The ring leaves images out to keep within this. Otherwise 24 kB frames would wear the card by
+  // up to 33 GB a day (journal/bugs/card-wear-understated.md).
+  double image_bytes_a_day = 1.5e9;
+  // What a run may write before that budget counts, so that a trial keeps every image. A budget
+  // that the operator states has no such grace.
+  std::uint64_t free_image_bytes = 64'000'000;
   // Between calls, give or take half. So even with one that fails, the archive is a minute behind.
   Duration period = 20s;
   Duration last_call_within = 10s;

@@ -27,7 +27,7 @@ class Clips : public testing::Test {
   };
 
   void boot() { clipper_.emplace(card_, BootId{7}, settings_, now_, wall()); }
-  [[nodiscard]] WallTime wall() const { return WallTime(now_.time_since_epoch() + 500'000h); }
+  [[nodiscard]] WallTime wall() const { return WallTime(now_.time_since_epoch() + clock_ahead_); }
   Result<> halt() { return clipper_->begin({now_, wall(), "a halt"}); }
   Result<> mark() { return clipper_->begin({now_, wall(), "a mark", true}); }
 
@@ -40,6 +40,7 @@ class Clips : public testing::Test {
       shot.image.set_unix_us(wall().time_since_epoch().count());
       shot.image.set_jpeg(std::string(bytes, 'x'));
       clipper_->add(std::move(shot));
+      if (now_.time_since_epoch() % write_takes_ != 0s) continue;
       std::ignore = clipper_->write_some(now_, wall());
     }
   }
@@ -64,6 +65,8 @@ class Clips : public testing::Test {
   Card card_;
   ClipSettings settings_{.disk_bytes = 256'000'000};
   Instant now_;
+  Duration clock_ahead_ = 500'000h;
+  Duration write_takes_ = kFramePeriod;
   std::optional<Clipper> clipper_;
 };
 
@@ -106,6 +109,41 @@ TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
   EXPECT_TRUE(mark());
   now_ += 6h;
   EXPECT_TRUE(halt());
+}
+
+TEST_F(Clips, AHaltThatOverdrawsTheBudgetLeavesAMarkItsClip) {
+  settings_.bytes_a_day = 50e6;
+  boot();
+  film(20s, 24'000);
+  ASSERT_TRUE(halt());
+  film(60s, 24'000);
+  EXPECT_FALSE(halt());
+  EXPECT_TRUE(mark());
+  film(60s, 24'000);
+  EXPECT_FALSE(mark());
+}
+
+TEST_F(Clips, OnASlowCardLaterFramesDoNotPushOutThoseOfTheIncident) {
+  write_takes_ = 500ms;
+  boot();
+  film(30s, 80'000);
+  ASSERT_TRUE(mark());
+  film(150s, 80'000);
+  const auto is_near = [](std::int64_t frame) { return frame > 22s / kFramePeriod; };
+  EXPECT_EQ(std::ranges::count_if(kept(), is_near), 18s / kFramePeriod);
+}
+
+TEST_F(Clips, AreFoundByTheirTimeThoughTheClockWasSetMeanwhile) {
+  clock_ahead_ = 0s;
+  boot();
+  ASSERT_TRUE(halt());
+  film(5s);
+  clock_ahead_ = 500'000h;
+  const WallTime hit = wall();
+  ASSERT_TRUE(mark());
+  film(20s);
+  EXPECT_THAT(log::ImageIndex::make(card_, hit, wall()).value().between(hit, wall()),
+              SizeIs(10s / kFramePeriod));
 }
 
 TEST_F(Clips, GiveWayToNewerOnesAndToTheLog) {

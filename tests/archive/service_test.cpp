@@ -301,6 +301,8 @@ TEST(CustodySettings, MustChooseWhenRecordsGo) {
   EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_mb = 2"), HasSubstr("0 or at least 8"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_gb_a_day = 0"), HasSubstr("robot.toml:3"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_gb_a_day = 2.5"), HasSubstr("2.5 GB"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 1"), HasSubstr("with clips take 2 GB"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nclips_gb_a_day = 9"), HasSubstr("take 10.5 GB"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 7"), HasSubstr("records after 7 days of running,"));
   EXPECT_THAT(settings_of("[log]\narchive = 'a:1'"),
               HasSubstr("after 7 days of running and only once the archive at a:1"));

@@ -56,8 +56,22 @@ std::string explain_plan(const Moment& moment, const Schedule& plan) {
          line(last + "relay", fmt::format("{}, epoch {}", printable(plan.relay()), plan.epoch()));
 }
 
+std::string explain_point(const TrackPoint& point, WallTime asked) {
+  const std::string age = fmt::format(", {:.3f} s before", to_seconds(asked - point.measured));
+  if (point.pose) {
+    const auto [x, y, yaw] = *point.pose;
+    return line("pose", fmt::format("x {:.3f}, y {:.3f}, yaw {:.3f}{}", x, y, yaw, age));
+  }
+  const auto [v, w] = point.speeds.value();
+  return line("odometry", fmt::format("{:.3f} m/s and {:.3f} rad/s{}", v, w, age));
+}
+
 std::string explain_state(const Moment& moment) {
   std::string text;
+  if (moment.odometry) text += explain_point(*moment.odometry, moment.time);
+  if (moment.pose) text += explain_point(*moment.pose, moment.time);
+  for (const auto& [time, note] : moment.marks)
+    text += line("marked", local_text(time) + "  " + note);
   if (moment.instruction) {
     const Instruction& order = moment.instruction->instruction();
     text += line("instruction", order.id() == 0 ? "none: parked"

@@ -43,21 +43,7 @@ class PointFinder final : public DatedVisitor {
 
  private:
   void on_dated_record(When time, const Record& record) override {
-    if (!record.has_track() || !time) return;
-    const Track& track = record.track();
-    std::vector<TrackPoint> points;
-    const auto at = [&](std::int32_t ms) -> TrackPoint& {
-      return points.emplace_back(TrackPoint{*time + ms * 1ms, BootId{boot().id()}});
-    };
-    for (int i = 0; i < std::min(track.pose_ms_size(), track.poses_size() / 3); ++i) {
-      at(track.pose_ms(i)).pose = {track.poses(3 * i), track.poses(3 * i + 1),
-                                   track.poses(3 * i + 2)};
-    }
-    for (int i = 0; i < std::min(track.speed_ms_size(), track.speeds_size() / 2); ++i) {
-      at(track.speed_ms(i)).speeds = {track.speeds(2 * i), track.speeds(2 * i + 1)};
-    }
-    std::ranges::stable_sort(points, {}, &TrackPoint::measured);
-    std::ranges::for_each(points, std::ref(take_));
+    std::ranges::for_each(points_of(time, BootId{boot().id()}, record), std::ref(take_));
   }
 
   std::function<void(const TrackPoint&)> take_;
@@ -85,6 +71,24 @@ Result<Findings> for_each_frame(io::Disk& disk, Window window,
     TRY(take({captured, *std::move(image), plan == finder.plans.end() ? nullptr : &plan->second}));
   }
   return Findings{.damage = images.damage()};
+}
+
+std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record) {
+  if (!record.has_track() || !time) return {};
+  const Track& track = record.track();
+  std::vector<TrackPoint> points;
+  const auto at = [&](std::int32_t ms) -> TrackPoint& {
+    return points.emplace_back(TrackPoint{*time + ms * 1ms, boot});
+  };
+  for (int i = 0; i < std::min(track.pose_ms_size(), track.poses_size() / 3); ++i) {
+    at(track.pose_ms(i)).pose = {track.poses(3 * i), track.poses(3 * i + 1),
+                                 track.poses(3 * i + 2)};
+  }
+  for (int i = 0; i < std::min(track.speed_ms_size(), track.speeds_size() / 2); ++i) {
+    at(track.speed_ms(i)).speeds = {track.speeds(2 * i), track.speeds(2 * i + 1)};
+  }
+  std::ranges::stable_sort(points, {}, &TrackPoint::measured);
+  return points;
 }
 
 Result<> for_each_point(io::Disk& disk, Window window,

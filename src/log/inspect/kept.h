@@ -33,6 +33,8 @@ struct TrackPoint {
   std::optional<std::array<float, 2>> speeds;  // v, w.
 };
 
+// In order of time. `time` is the record's.
+std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record);
 Result<> for_each_point(io::Disk& disk, Window window,
                         const std::function<void(const TrackPoint&)>& take);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/quotes.h"
 #include "base/try.h"
 #include "log/inspect/lease.h"
 #include "log/inspect/wall_time.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration kLookAhead = 60s;
 constexpr std::size_t kMaxEvents = 12;
+constexpr Tick kMarksWithin = 5s / kTickPeriod;
+constexpr Duration kPointHoldsFor = 6s;  // At rest they are 5 s apart.
 constexpr Tick kEndOfTime = Tick{1} << 36;
 
 // Finds the ticks of one boot during which the wall clock showed `time`.
@@ -98,6 +101,15 @@ class MomentFinder final : public DatedVisitor {
  private:
   void on_dated_record(When time, const Record& record) override {
     note_state(record);
+    if (record.has_marked() && std::abs(record.tick() - moment_.tick) <= kMarksWithin &&
+        moment_.marks.size() < kMaxEvents) {
+      return moment_.marks.push_back({time, in_quotes(record.marked().note())});
+    }
+    for (const TrackPoint& point : points_of(time, BootId{boot().id()}, record)) {
+      if (point.measured <= moment_.time && point.measured > moment_.time - kPointHoldsFor &&
+          std::abs(record.tick() - moment_.tick) <= kPointHoldsFor / kTickPeriod)
+        (point.pose ? moment_.pose : moment_.odometry) = point;
+    }
     if (settled_) return;
     if (record.has_schedule()) on_schedule(record.schedule());
     if (record.has_started()) return on_started(time, record);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/inspect/dated.h"
+#include "log/inspect/kept.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -62,8 +63,11 @@ struct Moment {
   std::optional<Record> attached;
   std::optional<Record> hindrance;
   std::optional<Record> speed_limit;
-  std::optional<Stop> stop;  // Absent if it drove on for at least a minute.
-  When last_record;          // Only if the boot's log ends before this.
+  std::optional<TrackPoint> pose;  // These two are the last by then, if they are recent.
+  std::optional<TrackPoint> odometry;
+  std::vector<DatedText> marks;  // The first few within some seconds of it.
+  std::optional<Stop> stop;      // Absent if it drove on for at least a minute.
+  When last_record;              // Only if the boot's log ends before this.
   bool running = false;
   bool end_may_be_lost = false;  // Only with `last_record`.
   Flaws flaws;

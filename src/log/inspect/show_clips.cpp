@@ -3,7 +3,7 @@
 #include "base/try.h"
 #include "log/clips.h"
 #include "log/images.h"
-#include "log/inspect/inspect.h"
+#include "log/inspect/dated.h"
 #include "log/inspect/kept.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
@@ -34,16 +34,36 @@ struct ClipSummary {
   bool is_whole = false;
 };
 
+class MarkFinder final : public DatedVisitor {
+ public:
+  using DatedVisitor::DatedVisitor;
+
+  std::multimap<WallTime, std::string> marks;
+
+ private:
+  void on_dated_record(When time, const Record& record) override {
+    if (record.has_marked() && time) marks.emplace(*time, describe(record, boot()));
+  }
+};
+
 }  // namespace
 
-Result<Findings> show_clips(io::Disk& disk, Window window, std::ostream& out) {
+Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window window,
+                            std::ostream& out) {
   Findings findings;
-  const std::string robot = printable(TRY(name_of_robot(disk)));
+  const std::string name = TRY(name_of_robot(disk));
+  const std::string robot = printable(name.empty() ? label : name);
+  MarkFinder unfilmed(disk);
+  // Otherwise a list of a few files would read months of records.
+  if (window.from != WallTime::min()) TRY(unfilmed.replay_window(window));
   for (const ClipFile& file : TRY(list_clips(disk))) {
     if (!file.may_overlap(window.from, window.to)) continue;
     ClipSummary clip;
     const Result<> intact =
         scan_images(disk, file.name, [&](const Image& image, std::uint64_t) { clip.add(image); });
+    std::erase_if(unfilmed.marks, [&](const auto& mark) {
+      return clip.all.overlaps({mark.first - 1s, mark.first + 1s});
+    });
     if (intact && !window.overlaps(clip.all)) continue;
     fmt::print(out, "{}: {}\n{}", robot, file.name, clip.incidents);
     if (clip.frames > 0) {
@@ -54,6 +74,13 @@ Result<Findings> show_clips(io::Disk& disk, Window window, std::ostream& out) {
     }
     if (!clip.is_whole) out << "  it is still being written, or was cut short\n";
     if (!intact) fmt::print(out, "  {}\n", findings.damage.emplace_back(intact.error().message));
+  }
+  for (const auto& [time, what] : unfilmed.marks)
+    fmt::print(out, "{}: no clip here of\n  {}  {}\n", robot, local_text(time), what);
+  if (const std::optional<std::uint64_t> bytes = TRY(disk.size_of(kIncomingClip))) {
+    fmt::print(out,
+               "{}: {} kB of a further clip have come; the robot sends the rest while it runs\n",
+               robot, *bytes / 1000);
   }
   return findings;
 }

@@ -23,10 +23,12 @@ def start(site, *flags):
 def test_a_robot_drives_on_what_it_writes_and_nothing_outlives_it(site):
     address = f"127.0.0.1:{free_port()}"
     sandbox = start(site, "--pretend", "--robots", 2, "--address", address,
+                    "--archive", f"127.0.0.1:{free_port()}",
                     "--model", Kserve(slow(0.03, steady(0.5))).url)
     robot = site.spawn("robot", sys.executable, "-B", ROOT / "examples/robot/drive.py",
                        "box/robot-2.toml", 1.5, 0)
     assert robot.wait(200) == 0 and "arrived" in site.said("robot")
+    assert "is intact" in site.leash("log", "verify", "box/archive/robot-2").stdout
     page = site.said(sandbox.name).partition("live at http://")[2].partition("/")[0]
     assert get(page, "/", 60)[0] == 200
     orders = site.leash("order", "list", "--relay", address, "--key", "box/operator.key")

@@ -72,6 +72,10 @@ def test_a_collision_of_two_robots_is_reconstructed_from_the_archive(rosbags, si
     logs = sorted(archive.folder.iterdir())
     listed = clips(site, *logs)
     assert re.search(r"(?s)robot-1: .*halted: .*local stop.*robot-2: .*marked: a bump", listed)
+    marked = re.search(r"  (.*)  marked", listed)[1]
+    before = datetime.fromtimestamp(seconds(marked.replace(" +", "+")) - 1).isoformat()
+    told = site.leash("log", "at", logs[1], before).stdout
+    assert re.search(r"odometry +\d.*\n +pose +x .*yaw 3.142.*\n +marked .*a bump", told), told
     exported = site.leash("log", "export", *logs, "--rosbag", "hit.mcap", "--track", "track.csv",
                           "--frames", "frames", "--csv", "ticks.csv")
     assert exported.returncode == 0, exported.stderr
@@ -115,18 +119,29 @@ def test_a_collision_of_two_robots_is_reconstructed_from_the_archive(rosbags, si
 def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archive):
     robot = site.robot(setup=FACING, log=archive.line).drives()
     robot.do("robot.mark('before the kill')")
-    assert wait_for(lambda: "frames from" in clips(site, robot.log), 20)
+    assert wait_for(lambda: re.search("(?s)the kill.*frames from", clips(site, robot.log)), 20)
+    assert wait_for(lambda: "the kill" in site.leash("log", "show", robot.log).stdout, 20)
     robot.kill()
     robot.start(setup=FACING)
     assert wait_for(lambda: "before the kill" in clips(site, archive.log_of(robot)), 40)
-    assert clips(site, archive.log_of(robot)) in clips(site, robot.log)
-    assert "cut short" in clips(site, archive.log_of(robot))
+    archived, cut, _ = clips(site, archive.log_of(robot)).partition("cut short")
+    assert cut and archived in clips(site, robot.log)
 
     clip = min(archive.log_of(robot).glob("*.leashclip"))
     clip.write_bytes(clip.read_bytes()[:300] + bytes(9) + clip.read_bytes()[309:])
     damaged = site.leash("log", "export", archive.log_of(robot), "--frames", "frames")
     assert damaged.returncode == 1 and clip.name in damaged.stderr
     assert frames_in(site.folder / "frames")
+
+    (early := archive.folder / "robot-9").mkdir()
+    (early / "clip.part").write_bytes(bytes(5000))
+    for clip in archive.log_of(robot).glob("*.leashclip"):
+        clip.rename(early / clip.name)
+    both = archive.log_of(robot), early
+    assert re.search(r"(?s)robot-1: no clip here of.*before the kill.*robot-9: 0.*robot-9: 5 kB",
+                     clips(site, *both, "--from", "2020-01-01 00:00"))
+    assert site.leash("log", "verify", *both).returncode != 2
+    assert site.leash("log", "export", *both, "--track", "track.csv").returncode != 2
 
 
 def test_the_briefest_press_of_a_parked_robots_stop_keeps_a_clip_and_a_hold_none(site, archive):
@@ -161,6 +176,9 @@ def test_the_example_makes_a_table_for_training(site, archive):
     steps = sorted(abs(row["action"][0][0] - row["state"][3]) for row in rows)
     assert len(rows) > 20 and steps[len(rows) * 3 // 4] <= 0.3
     assert max(row["action"][4][0] for row in rows) == 0.5
+    run(sys.executable, ROOT / "examples/training_table.py", "twice", robot.log, robot.log,
+        "--steps", 5, "--leash", LEASH, cwd=site.folder)
+    assert list(map(json.loads, (site.folder / "twice/table.jsonl").open())) == rows
 
 
 def test_a_clip_that_cannot_be_written_costs_no_plans_and_bounded_memory(site, archive):
