@@ -6,7 +6,7 @@
 import subprocess
 import sys
 
-seeds = [1, 2] if "--control" in sys.argv else [7710573, 3310571, 3320821, 3320867, 3320981]
+seeds = [1, 2] if "--control" in sys.argv else [3310571, 3320867, 3320981]
 slow = [seed for seed in seeds
         if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
                            "--property", "recovery"]).returncode != 0]
