@@ -16,7 +16,7 @@ This is the only code in Leash that moves wheels with no plan.
 | a flag such as `--wheels-lifted` | No. It stays in the shell's history and in scripts, and would run again when the robot is on the floor. |
 | a typed word, and then any key stops | Not enough. Most robots are reached by ssh over Wi-Fi. If that link drops, no key arrives, and no hang-up for minutes. |
 | a key press for each trial | It bounds the harm to one trial, but is 24 presses, and a burst of late keys could run several. |
-| a typed word, and then a key that is held | Chosen. A terminal reports no release, but a held key repeats. Two reads within 250 ms count as held, so a paste does not. |
+| a typed word, and then a key that is held | Chosen. A terminal reports no release, but a held key repeats. Half a second of repeats, with no gap of 250 ms and no burst, counts as held. |
 
 The terminal's own Ctrl-Z and Ctrl-S are turned off, since either would freeze the test while the wheels turn. Nothing is printed until the wheels stand, since a write can block.
 The test takes the log folder's lock, so it never commands wheels beside a running robot. On the floor each trial heads back toward the start by odometry.
@@ -40,7 +40,9 @@ So a filter costs speed, and never safety.
 
 A base that is said to read stamps also gets commands whose stamps have timed out, and must stand.
 
+The first version reckoned lower speeds from the stops at top speed, and trusted odometry's stamps. [Both flattered some bases](bugs/bench-test-flatters-a-base.md).
+
 ## What was run
 
-The keeper's firmware under QEMU, a ROS node with ideal wheels, and the simulated body of `examples/pillars`. No physical base was. Nor was the real
+The keeper's firmware under QEMU, a ROS node with ideal wheels that reads stamps or does not, and the simulated body of `examples/pillars`. No physical base was. Nor was the real
 `diff_drive_controller`: Debian 12 has no `rclcpp`, and conda-forge no `ros2_control`.

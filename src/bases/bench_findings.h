@@ -1,6 +1,7 @@
 // What the bench test reads from the wheels' speeds, and the config that follows from it.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -23,8 +24,6 @@ struct Fall {
   Duration took{};  // and until rest.
   double from = 0;
   Duration doubt{};  // It may have begun this much sooner.
-
-  [[nodiscard]] double brake() const { return from / to_seconds(took - held); }
 };
 
 // `speeds` begin while the wheels cruise. Absent unless they end at rest, with no long gap.
@@ -32,8 +31,11 @@ std::optional<Fall> find_fall(std::span<const SpeedAt> speeds, Instant last_comm
 
 struct BenchStop {
   bool turns = false;
+  double told = 0;  // The last command's speed.
   Fall fall;
-  Duration trails{};  // How far odometry was behind the rising commands.
+  Duration responds{};  // How far odometry was behind the rising commands as they began,
+  Duration trails{};    // and half way up.
+  bool is_from_top = true;
 };
 
 // What the config and the program say of the base.
@@ -43,8 +45,15 @@ struct BenchClaims {
   Duration stamp_timeout{};
 };
 
-// Lines for the robot's config, from stops at top speed. An Error says why no config suits.
-Result<std::string> advise(const BenchClaims& claims, std::span<const BenchStop> stops,
+struct BenchAdvice {
+  std::string lines;  // For the robot's config.
+  // The top speed and turn rate in `lines`, unless a stop has shown that they are low enough. Many
+  // brakes fade with speed, so a slower stop's time cannot be reckoned from a faster one's.
+  std::array<std::optional<double>, 2> untried;
+};
+
+// On each axis, no stop is faster than the one before. An Error says why no config suits.
+Result<BenchAdvice> advise(const BenchClaims& claims, std::span<const BenchStop> stops,
                            bool on_floor);
 
 }  // namespace leash::bases

@@ -1,5 +1,6 @@
 #include "bases/bench_terminal.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <termios.h>
 #include <unistd.h>
@@ -10,8 +11,12 @@
 #include <future>
 #include <thread>
 
+#include "base/try.h"
+#include "host/order_file.h"
 #include "host/robot/real_time.h"
+#include "host/robot/restraints.h"
 #include "io/disk/posix_disk.h"
+#include "robot/obedience.h"
 
 namespace leash::bases {
 namespace {
@@ -19,6 +24,9 @@ namespace {
 constexpr std::array kEndingSignals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGPIPE};
 // A key that is held repeats more often than this, once it has begun to.
 constexpr Duration kKeyRepeatsWithin = 250ms;
+// Neither a few taps nor the keys that a stalled link has saved up show that a person is there now.
+constexpr Duration kKeyHeldAfter = 500ms;
+constexpr std::size_t kMostKeysAtOnce = 16;
 
 std::atomic<bool> is_told_to_end;  // NOLINT(*-avoid-non-const-global-variables): for the handler.
 
@@ -62,8 +70,9 @@ class Terminal final : public Attendant {
   Wish wish(Instant now) override {
     const std::string keys = read_keys(0ms);
     if (is_told_to_end || keys.find_first_not_of(' ') != std::string::npos) return Wish::kEnd;
-    if (!keys.empty()) repeats_ = std::exchange(pressed_, now) > now - kKeyRepeatsWithin;
-    return repeats_ && pressed_ > now - kKeyRepeatsWithin ? Wish::kGo : Wish::kPause;
+    if (pressed_ <= now - kKeyRepeatsWithin || keys.size() > kMostKeysAtOnce) held_since_ = now;
+    if (!keys.empty()) pressed_ = now;
+    return pressed_ >= held_since_ + kKeyHeldAfter ? Wish::kGo : Wish::kPause;
   }
 
  private:
@@ -80,24 +89,50 @@ class Terminal final : public Attendant {
   const termios modes_;
   std::array<struct sigaction, kEndingSignals.size()> actions_{};
   Instant pressed_ = Instant::min();
-  bool repeats_ = false;
+  Instant held_since_;
 };
+
+// The test does not know where the robot is, so it leaves an order for an area to the attendant.
+Result<> check_unrestrained(const host::RobotConfig& robot, Attendant& attendant) {
+  std::vector<std::string> standing;
+  const auto binds = [&](const orders::Restraint& restraint) {
+    return restraint.terms.um_s < robot.options.limits.linear.max_per_s;
+  };
+  const orders::Set saved = TRY(host::read_saved_restraints(robot.log_folder));
+  for (const orders::Restraint& restraint : saved.all()) {
+    if (binds(restraint)) standing.push_back(restraint.describe());
+  }
+  orders::Carrier carrier({TRY(host::read_orders(robot.log_folder / "orders"))});
+  for (const wire::Order& order : carrier.book({}).orders()) {
+    const std::optional<orders::Restraint> restraint = robot::restraint_of(order);
+    if (!restraint || !binds(*restraint) || !orders::selects(order, robot.options.name)) continue;
+    if (orders::has_area(order)) {
+      attendant.tell(fmt::format("Do not test in the area of {}.\n", restraint->describe()));
+    } else {
+      standing.push_back(restraint->describe());
+    }
+  }
+  if (standing.empty()) return {};
+  return fail("the robot is under {}; start the robot, have that lifted, and stop the robot again",
+              fmt::join(standing, ", and "));
+}
 
 }  // namespace
 
 Result<std::string> run_bench_test_at_terminal(io::Loop& loop, host::MotorBase& base,
                                                const BenchOdometry& odometry,
                                                const BenchClaims& claims, int trials,
-                                               const std::filesystem::path& log_folder) {
+                                               const host::RobotConfig& robot) {
   termios modes{};
   if (tcgetattr(STDIN_FILENO, &modes) != 0) {
     return fail("the test drives the wheels, so it needs a person at a terminal; over ssh, add -t");
   }
   // A robot would command the same wheels. It cannot run while the test has its log.
-  const auto lock = exists(log_folder) ? io::make_disk(log_folder) : nullptr;
+  const auto lock = exists(robot.log_folder) ? io::make_disk(robot.log_folder) : nullptr;
   if (!lock)
     return fail("stop the robot first, and run the test as its user ({})", lock.error().message);
   Terminal terminal(modes);
+  TRY(check_unrestrained(robot, terminal));
   std::future<Result<std::string>> outcome = std::async(std::launch::async, [&] {
     host::run_urgently(pthread_self());  // Without it, trials with late commands are made again.
     return run_bench_test(loop.clock(), base, odometry, terminal, claims, trials);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kCruise = 700ms;
 constexpr Duration kSteady = 300ms;  // The end of the cruise, in which the wheels have caught up.
+constexpr Duration kSettle = 200ms;
 constexpr Duration kOdometryLasts = 250ms;
 constexpr Duration kReadyWithin = 10s;
 constexpr Duration kRestWithin = 1500ms;
@@ -50,13 +51,20 @@ class Bench {
         limits_(limits),
         on_floor_(on_floor) {}
 
+  [[nodiscard]] double top(bool turns) const { return stroke_of(turns, 1).top(); }
+
   Result<BenchStop> measure(bool turns, double share) {
     std::optional<BenchStop> stop;
     const auto trial = [&]() -> Result<bool> {
       stop = TRY(attempt(stroke_of(turns, share)));
       return stop.has_value();
     };
-    return until_unspoilt(trial).map([&] { return *stop; });
+    TRY(until_unspoilt(trial));
+    stop->is_from_top = share == 1;
+    attendant_.tell(fmt::format(
+        "  from {:.2f} {}: it began to brake after {} ms, and rested after {} ms\n",
+        stop->fall.from, turns ? "rad/s" : "m/s", stop->fall.held / 1ms, stop->fall.took / 1ms));
+    return *stop;
   }
 
   // A base that reads stamps must not move for a command that has timed out by its stamp.
@@ -111,8 +119,9 @@ class Bench {
 
   [[nodiscard]] std::vector<SpeedAt> speeds_since(Instant from, const Stroke& stroke) const {
     std::vector<SpeedAt> speeds;
-    for (const auto& [measured, velocity] : odometry_.between(from, clock_.now())) {
-      speeds.push_back({measured, stroke.along(velocity)});
+    const Duration behind = odometry_.least_age();
+    for (const auto& [measured, velocity] : odometry_.between(from - behind, clock_.now())) {
+      speeds.push_back({measured + behind, stroke.along(velocity)});
     }
     return speeds;
   }
@@ -145,7 +154,8 @@ class Bench {
       TRY(heed_attendant());
       const guard::Senses senses = base_.sense();
       const bool is_taken = command({}, guard::Source::kStop);
-      const char* lack = senses.local_stop      ? "a stop is on, or the keeper is not ready"
+      const char* lack = senses.local_stop
+                             ? "a stop, hold or limit is on, or the keeper is not ready"
                          : !latest()            ? "no fresh odometry arrives"
                          : !senses.base_at_rest ? "the wheels are not at rest"
                          : !is_taken            ? "commands do not reach the base in time"
@@ -161,7 +171,8 @@ class Bench {
   // False while the attendant pauses.
   Result<bool> may_go(const Stroke& stroke) {
     TRY(heed_attendant());
-    if (base_.sense().local_stop) return fail("a stop came on, or the keeper was lost");
+    if (base_.sense().local_stop)
+      return fail("a stop, hold or limit came on, or the keeper was lost");
     const std::optional<Velocity> read = latest();
     if (!read) return fail("odometry ceased");
     const Velocity meant = within(*read, stroke.target);
@@ -184,24 +195,27 @@ class Bench {
   // Absent if it was paused or spoilt. Whatever it gives, the wheels may still turn.
   Result<std::optional<BenchStop>> attempt(const Stroke& stroke) {
     const Instant start = clock_.now();
-    Instant half_way = kNever;
+    std::vector<SpeedAt> commands;
     for (Duration cruised{}; cruised < kCruise;) {
       if (!TRY(advance(stroke, guard::kCommandLife))) return std::nullopt;
-      if (stroke.along(told_) >= stroke.top() / 2) half_way = std::min(half_way, told_at_);
+      commands.push_back({told_at_, stroke.along(told_)});
       if (told_ == stroke.target) cruised += kTickPeriod;
     }
     const std::vector rise = speeds_since(start, stroke);
-    const auto first_over = [&](double share) {
-      return std::ranges::find_if(rise, [&](auto& at) { return at.speed >= share * stroke.top(); });
+    const auto first_over = [&](const std::vector<SpeedAt>& all, double share) {
+      return std::ranges::find_if(all, [&](auto& at) { return at.speed >= share * stroke.top(); });
     };
-    if (first_over(0.85) == rise.end()) {
+    const auto lag_at = [&](double share) {
+      return first_over(rise, share)->measured - first_over(commands, share)->measured;
+    };
+    if (first_over(rise, 0.85) == rise.end()) {
       return fail("the wheels did not reach {:.2f} {}; is the base on, and does it listen?",
                   stroke.top(), stroke.unit());
     }
     if (!TRY(keep_silent(stroke))) return std::nullopt;
     const std::optional<Fall> fall = find_fall(speeds_since(told_at_ - kSteady, stroke), told_at_);
     if (!fall) return std::nullopt;
-    return BenchStop{stroke.turns, *fall, first_over(0.5)->measured - half_way};
+    return BenchStop{stroke.turns, stroke.top(), *fall, lag_at(0.1), lag_at(0.5)};
   }
 
   // Until the wheels rest, but no longer than a base that could keep P3 would need.
@@ -219,7 +233,11 @@ class Bench {
       }
       clock_.sleep_until(clock_.now() + 5ms);
     }
-    clock_.sleep_until(clock_.now() + 3 * kTickPeriod);  // Odometry may tell of the rest later.
+    // Odometry may tell of the rest later, or the wheels may not stay so.
+    for (Duration rested{}; rested < kSettle; rested += kTickPeriod) {
+      if (!TRY(may_go(stroke))) return false;
+      clock_.sleep_until(clock_.now() + kTickPeriod);
+    }
     return true;
   }
 
@@ -252,8 +270,8 @@ std::string ask_consent(Attendant& attendant, const guard::Limits& limits) {
   const double top = limits.linear.max_per_s / 1e6;
   const double rise_s = top / (limits.linear.accel_per_s2 / 1e6);
   return attendant.ask(fmt::format(
-      "This test DRIVES THE WHEELS, at up to {:g} m/s and {:g} rad/s. No camera looks out, and it "
-      "obeys no\nhold or speed limit. Keep an emergency stop in your other hand.\n\n"
+      "This test DRIVES THE WHEELS, at up to {:g} m/s and {:g} rad/s. No camera looks out, and no "
+      "order\nfrom a relay reaches it. Keep an emergency stop in your other hand.\n\n"
       "  lifted  The wheels are off the ground. Do this first.\n"
       "  floor   The robot carries its full load, and has {:.0f} m of clear floor on every side.\n"
       "          It drives forward, backward and around.\n\n"
@@ -264,7 +282,7 @@ std::string ask_consent(Attendant& attendant, const guard::Limits& limits) {
 
 }  // namespace
 
-void BenchOdometry::add(Instant measured, double linear_m_s, double angular_rad_s) {
+void BenchOdometry::add(Instant measured, Duration age, double linear_m_s, double angular_rad_s) {
   const auto micro = [](double speed) {
     return static_cast<std::int32_t>(std::clamp(speed, -1e3, 1e3) * 1e6);
   };
@@ -276,6 +294,12 @@ void BenchOdometry::add(Instant measured, double linear_m_s, double angular_rad_
         linear_m_s * to_seconds(std::min(measured - readings_.back().measured, kOdometryLasts));
   }
   readings_.push_back({measured, {micro(linear_m_s), micro(angular_rad_s)}});
+  ages_.push_back(age);
+}
+
+Duration BenchOdometry::least_age() const {
+  const std::lock_guard lock(mutex_);
+  return ages_.empty() ? 0us : *std::ranges::min_element(ages_);
 }
 
 double BenchOdometry::way_m() const {
@@ -307,17 +331,20 @@ Result<std::string> run_bench_test(const io::Clock& clock, host::MotorBase& base
     // Two slower trials come first, in which a base that never stops does little harm.
     for (int trial = -2; trial < trials; ++trial) {
       const BenchStop stop = TRY(bench.measure(turns, std::min(1.0, std::exp2(trial))));
-      attendant.tell(fmt::format(
-          "  from {:.2f} {}: it began to brake after {} ms, and rested after {} ms\n",
-          stop.fall.from, turns ? "rad/s" : "m/s", stop.fall.held / 1ms, stop.fall.took / 1ms));
       if (trial >= 0) stops.push_back(stop);
     }
   }
   if (claims.kind == guard::BaseContract::Kind::kStamped) TRY(bench.check_stamps());
-  std::string lines = TRY(advise(claims, stops, on_floor));
+  BenchAdvice advice = TRY(advise(claims, stops, on_floor));
+  // Each stop that is late lowers the advice, so this ends.
+  while (const auto speed = advice.untried[0] ? advice.untried[0] : advice.untried[1]) {
+    const bool turns = !advice.untried[0];
+    stops.push_back(TRY(bench.measure(turns, *speed / bench.top(turns))));
+    advice = TRY(advise(claims, stops, on_floor));
+  }
   attendant.tell(on_floor ? "Put these lines in the robot's config.\n"
                           : "These lines suit lifted wheels. Now test on the floor.\n");
-  return lines;
+  return advice.lines;
 }
 
 }  // namespace leash::bases

@@ -32,8 +32,12 @@ class Attendant {
 class BenchOdometry {
  public:
   // A reading that is not finite, or not newer than the last, is left out.
-  void add(Instant measured, double linear_m_s, double angular_rad_s);
+  // `age` is how old its stamp made it on arrival. The stamps' clock may be behind by the least
+  // such age, which would make stops look quicker.
+  void add(Instant measured, Duration age, double linear_m_s, double angular_rad_s);
   [[nodiscard]] std::vector<keeper::Odometry> between(Instant from, Instant until) const;
+  // Of the latest readings.
+  [[nodiscard]] Duration least_age() const;
   // Forward, less backward.
   [[nodiscard]] double way_m() const;
 
@@ -41,6 +45,7 @@ class BenchOdometry {
   mutable std::mutex mutex_;
   double way_m_ = 0;
   boost::circular_buffer<keeper::Odometry> readings_{4096};
+  boost::circular_buffer<Duration> ages_{64};
 };
 
 inline constexpr int kMostBenchTrials = 100;

@@ -139,7 +139,10 @@ Result<> write_sandbox(const SandboxFlags& flags) {
   };
   TRY(add_node("server", "server"));
   TRY(add_node("operator", "operator"));
-  for (int i = 1; i <= flags.robots; ++i) TRY(add_node("robot", fmt::format("robot-{}", i)));
+  // An earlier run's further robots can still join, so they must not keep its flags.
+  for (int i = 1; i <= flags.robots || exists(flags.folder / fmt::format("robot-{}.key", i)); ++i) {
+    TRY(add_node("robot", fmt::format("robot-{}", i)));
+  }
   if (kinds.contains("archive")) TRY(write_config(flags.folder / "archive.toml", kinds["archive"]));
   return write_config(flags.folder / "relay.toml", kinds["relay"]);
 }

@@ -35,19 +35,20 @@ void BaseTest::add_odometry(RobotClock::time_point measured, double linear_m_s,
   if (const auto& base = parts_->setup.descriptor) {
     base->add_odometry(measured, linear_m_s, angular_rad_s);
   }
-  parts_->odometry.add(Instant(std::min(measured, RobotClock::now()).time_since_epoch()),
-                       linear_m_s, angular_rad_s);
+  const RobotClock::time_point now = RobotClock::now();
+  measured = std::min(measured, now);
+  parts_->odometry.add(Instant(measured.time_since_epoch()), now - measured, linear_m_s,
+                       angular_rad_s);
 }
 
 std::string BaseTest::run(int trials) {
   const host::RobotConfig& config = parts_->setup.config;
   io::Loop loop;
   Motors motors(loop, parts_->setup, {}, [&](const bases::Reckoning& now) {
-    parts_->odometry.add(now.measured, now.linear_m_s, now.angular_rad_s);
+    parts_->odometry.add(now.measured, 0us, now.linear_m_s, now.angular_rad_s);
   });
-  return or_throw(bases::run_bench_test_at_terminal(loop, motors, parts_->odometry,
-                                                    {config.options.limits, parts_->kind}, trials,
-                                                    config.log_folder));
+  return or_throw(bases::run_bench_test_at_terminal(
+      loop, motors, parts_->odometry, {config.options.limits, parts_->kind}, trials, config));
 }
 
 }  // namespace leash

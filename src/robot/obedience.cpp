@@ -12,17 +12,6 @@
 namespace leash::robot {
 namespace {
 
-std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
-  const bool limits = order.kind() == wire::Order::LIMIT;
-  if (!limits && !orders::holds(order)) return {};
-  const std::string about =
-      fmt::format("{} by {}: {}", orders::id_text(order), order.given().by(), order.given().why());
-  const auto um_s = std::min<std::uint32_t>(limits ? order.limit_um_s() : 0, guard::kNoSpeedLimit);
-  return orders::Restraint{
-      {orders::Source::kOperator, limits ? orders::Effect::kLimit : orders::Effect::kHold, about},
-      {.um_s = static_cast<std::int32_t>(um_s), .about = about}};
-}
-
 // Each fault gets a new id, so an order that names this number can clear no later one.
 std::uint64_t fault_in(const orders::Set& set) {
   std::uint64_t fault = 0;
@@ -33,6 +22,17 @@ std::uint64_t fault_in(const orders::Set& set) {
 }
 
 }  // namespace
+
+std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
+  const bool limits = order.kind() == wire::Order::LIMIT;
+  if (!limits && !orders::holds(order)) return {};
+  const std::string about =
+      fmt::format("{} by {}: {}", orders::id_text(order), order.given().by(), order.given().why());
+  const auto um_s = std::min<std::uint32_t>(limits ? order.limit_um_s() : 0, guard::kNoSpeedLimit);
+  return orders::Restraint{
+      {orders::Source::kOperator, limits ? orders::Effect::kLimit : orders::Effect::kHold, about},
+      {.um_s = static_cast<std::int32_t>(um_s), .about = about}};
+}
 
 Obedience::Obedience(ObedienceOptions options, Pilot& pilot, std::function<void(Instant)> on_pin)
     : options_(std::move(options)), pilot_(pilot), on_pin_(std::move(on_pin)) {}

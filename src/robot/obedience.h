@@ -58,4 +58,7 @@ class Obedience {
   std::tuple<bool, bool, std::uint64_t> told_;
 };
 
+// Absent unless it is a hold or a limit.
+std::optional<orders::Restraint> restraint_of(const wire::Order& order);
+
 }  // namespace leash::robot

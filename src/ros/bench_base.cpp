@@ -3,6 +3,7 @@
 #include "bases/bench_terminal.h"
 #include "bases/deployed_keeper.h"
 #include "ros/base.h"
+#include "ros/bridge.h"
 #include "ros/connection.h"
 #include "ros/stamp_clock.h"
 
@@ -16,14 +17,14 @@ Result<std::string> test_base(const BridgeConfig& config, int trials) {
   bases::BenchOdometry odometry;
   const auto test = [&](host::MotorBase& base, guard::BaseContract::Kind kind) {
     return bases::run_bench_test_at_terminal(
-        loop, base, odometry, {limits, kind, ros.stamp_timeout}, trials, config.robot.log_folder);
+        loop, base, odometry, {limits, kind, ros.stamp_timeout}, trials, config.robot);
   };
 
   std::unique_ptr<bases::DeployedKeeper> keeper;
   if (config.keeper) {
     keeper = std::make_unique<bases::DeployedKeeper>(
         loop, *config.keeper, limits, host::Voice{}, [&](const bases::Reckoning& now) {
-          odometry.add(now.measured, now.linear_m_s, now.angular_rad_s);
+          odometry.add(now.measured, 0us, now.linear_m_s, now.angular_rad_s);
         });
   }
   Base base(loop.clock(), config, keeper ? &keeper->base() : nullptr);
@@ -34,12 +35,16 @@ Result<std::string> test_base(const BridgeConfig& config, int trials) {
   if (ros.discovery != Discovery::kSubnet) introducer.emplace(loop, ros.reach());
   Participant dds(loop.clock(), ros.reach(),
                   {.introducer = introducer ? std::optional(introducer->port()) : std::nullopt});
-  for (const std::string& topic : ros.stops) {
-    for (const QosLevel delivery : {QosLevel::kBestEffort, QosLevel::kLatched}) {
-      dds.read(topic, kBool, delivery, [&](const Bool& stop, Origin) {
-        if (stop.data) base.stop(log::Hindrance::LOCAL_STOP);
-      });
-    }
+  const auto on_stop = [&](const Bool& stop, Origin) {
+    if (stop.data) base.stop(log::Hindrance::LOCAL_STOP);
+  };
+  for (const QosLevel delivery : {QosLevel::kBestEffort, QosLevel::kLatched}) {
+    for (const std::string& topic : ros.stops) dds.read(topic, kBool, delivery, on_stop);
+    dds.read(ros.hold, kBool, delivery, on_stop);
+    dds.read(ros.speed_limit, kSpeedLimit, delivery, [&](const SpeedLimit& limit, Origin) {
+      if (m_s_of(limit, limits) * 1e6 + 1 >= limits.linear.max_per_s) return;
+      base.stop(log::Hindrance::LOCAL_STOP);
+    });
   }
   if (keeper) return test(base, kKeeper);
 
@@ -47,7 +52,8 @@ Result<std::string> test_base(const BridgeConfig& config, int trials) {
     base.hear_odometry();
     const Speeds speeds{read.twist.twist.linear.x, read.twist.twist.angular.z};
     if (const std::optional<Instant> measured = stamps.convert(stamp_of(read.header))) {
-      odometry.add(*measured, speeds.linear_m_s, speeds.angular_rad_s);
+      odometry.add(*measured, loop.clock().now() - *measured, speeds.linear_m_s,
+                   speeds.angular_rad_s);
       base.set_odometry(*measured, speeds, stillness.add(*measured, speeds));
     }
   });

@@ -51,12 +51,12 @@ BaseState state_of(const Odometry& odometry) {
           static_cast<float>(linear.x), static_cast<float>(angular.z)};
 }
 
+}  // namespace
+
 double m_s_of(const SpeedLimit& limit, const guard::Limits& limits) {
   if (limit.speed_limit == 0) return HUGE_VAL;  // Nav2 writes no limit so.
   return limit.speed_limit * (limit.percentage ? limits.linear.max_per_s / 1e8 : 1);
 }
-
-}  // namespace
 
 Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
     : loop_(loop),

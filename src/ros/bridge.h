@@ -85,4 +85,6 @@ class Bridge {
   Connection connection_;
 };
 
+double m_s_of(const SpeedLimit& limit, const guard::Limits& limits);
+
 }  // namespace leash::ros

@@ -16,7 +16,7 @@ constexpr const char* kNoteFile = "ros_publishers.json";
 
 std::string file_for(std::string topic) {
   std::ranges::replace(topic, '/', '.');
-  return "stopped" + topic;
+  return std::string(host::kStopMark) + topic;
 }
 
 }  // namespace

@@ -39,18 +39,21 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
   void step() {
     time += 1ms;
     for (const int axis : {0, 1}) {
-      const double most = brakes.at(axis) / 1e3;
+      const double most = std::min(brakes.at(axis), rate(speeds.at(axis), told.at(axis))) / 1e3;
       speeds.at(axis) +=
           std::clamp((time > lapses ? 0 : told.at(axis)) - speeds.at(axis), -most, most);
     }
+    past.push_back(speeds);
     way_m += speeds[0] / 1e3;
     furthest_m = std::max(furthest_m, std::abs(way_m));
     fastest = std::max(fastest, std::abs(speeds[0]));
     if (time.time_since_epoch() % odometry_period != 0ms || fastest > encoders_die_at) return;
     const auto read = [&](int axis) {
-      return encoder_scale * speeds.at(axis) + noise * (2 * random.uniform() - 1);
+      const double speed = past.front().at(axis);
+      if (is_quiet_at_rest && speed == 0) return 0.0;
+      return encoder_scale * speed + noise * (2 * random.uniform() - 1);
     };
-    odometry.add(time, read(0), read(1));
+    odometry.add(time - clock_behind, clock_behind, read(0), read(1));
   }
 
   Result<std::string> run() {
@@ -65,10 +68,20 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
   // As a robot would read them.
   guard::Limits advised() {
     config::Document document = or_throw(config::Document::parse(or_throw(run()), "advice"));
-    const guard::Limits limits = config::read_limits(document.root().table("limits"));
+    const guard::Limits limits =
+        config::read_limits(document.root().table("limits"), claims.limits);
     document.root().table("odometry").duration("lag_ms", 0ms, {20, 500});
     or_throw(document.finish());
     return limits;
+  }
+
+  // The truth: from the last command until rest.
+  Duration stop_from(const guard::Limits& limits) {
+    speeds = {limits.linear.max_per_s / 1e6, limits.angular.max_per_s / 1e6};
+    const Instant start = time;
+    send({.velocity = {limits.linear.max_per_s, limits.angular.max_per_s}});
+    while (speeds[0] > 0.01 || speeds[1] > 0.02) step();
+    return time - start;
   }
 
   BenchClaims claims;
@@ -76,8 +89,10 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
   std::function<Wish()> wishes = [] { return Wish::kGo; };
   std::function<Duration()> timeout = [] { return 48ms; };
   std::function<Duration()> stall = [] { return 0ms; };
-  bool reads_deadlines = false;
-  Duration lag{};
+  std::function<double(double speed, double told)> rate = [](double, double) { return HUGE_VAL; };
+  bool reads_deadlines = false, is_quiet_at_rest = false;
+  boost::circular_buffer<std::array<double, 2>> past{1};  // Odometry shows the oldest.
+  Duration lag{}, clock_behind{};
   Duration odometry_period = 10ms;
   std::array<double, 2> brakes{4, 6};
   double encoder_scale = 1, noise = 0, encoders_die_at = 9;
@@ -123,6 +138,66 @@ TEST_F(BenchTest, DoesNotFlatterABaseThatStopsBetweenTwoReadings) {
     timeout = [&] { return truth; };
     EXPECT_NEAR(advised().base.timeout / 1.0ms, truth / 1.0ms + 10, 10);
   }
+}
+
+TEST_F(BenchTest, DoesNotFlatterABrakeThatFadesWithSpeed) {
+  brakes = {100, 100};
+  for (const double per_s : {6, 9, 12}) {  // Shorted windings, and some friction.
+    rate = [&](double speed, double) { return time > lapses ? 0.3 + per_s * speed : 9; };
+    EXPECT_THAT(stop_from(advised()) / 1ms, testing::AllOf(testing::Gt(240), testing::Le(302)));
+  }
+}
+
+TEST_F(BenchTest, SeesACreepThatIsBelowTheNoiseAtSpeed) {
+  brakes = {100, 100};
+  rate = [&](double speed, double) { return time > lapses ? 0.3 + 12 * speed : 9; };
+  noise = 0.02;
+  odometry_period = 5ms;
+  is_quiet_at_rest = true;
+  EXPECT_LE(stop_from(advised()) / 1ms, 302);
+}
+
+TEST_F(BenchTest, WaitsForOdometryThatLags) {
+  past.resize(100);
+  EXPECT_NEAR(advised().base.timeout / 1.0ms, 148, 1);
+}
+
+TEST_F(BenchTest, RefusesABaseWhoseRampTakesTooLongFromAnySpeed) {
+  rate = [&](double, double from) { return time > lapses ? from / 0.4 : 9; };
+  EXPECT_THAT(complaint(), HasSubstr("cannot stop within 300 ms"));
+}
+
+TEST_F(BenchTest, DoesNotFlatterABaseWhoseEncodersReadHigh) {
+  brakes = {3, 4.5};
+  encoder_scale = 1.12;
+  EXPECT_LE(stop_from(advised()) / 1ms, 302);
+}
+
+TEST_F(BenchTest, DoesNotFlatterABaseWhoseClockIsBehind) {
+  timeout = [] { return 120ms; };
+  clock_behind = 70ms;
+  EXPECT_NEAR(advised().base.timeout / 1.0ms, 121, 1);
+}
+
+TEST_F(BenchTest, TakesNoLoneReadingOfZeroForRest) {
+  std::vector<SpeedAt> read;
+  for (int ms = -300; ms < 600; ms += 10) {
+    read.push_back({time + ms * 1ms, ms == 150 ? 0 : std::clamp(1.1 - ms / 500.0, 0.0, 1.0)});
+  }
+  EXPECT_NEAR(find_fall(read, time).value_or(Fall{}).took / 1.0ms, 550, 1);
+}
+
+TEST_F(BenchTest, GivesASteeredBaseBrakesThatARobotAccepts) {
+  claims.limits.min_radius_um = 900'000;
+  brakes = {3, 3.2};
+  EXPECT_LE(stop_from(advised()) / 1ms, 302);
+}
+
+TEST_F(BenchTest, TakesNoSlowRiseAsAnExcuseForIgnoringDeadlines) {
+  claims.kind = kDeadlines;
+  timeout = [] { return 150ms; };
+  rate = [&](double speed, double wanted) { return time <= lapses && wanted > speed ? 1.2 : 9; };
+  EXPECT_THAT(complaint(), HasSubstr("does not obey deadlines"));
 }
 
 TEST_F(BenchTest, BrakesABaseWithNoWatchdogBeforeItIsFast) {

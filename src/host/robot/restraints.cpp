@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kLookPeriod = 200ms;
 constexpr const char* kSpareIsBehind = "spare_is_behind";
 constexpr const char* kPairId = "restraints.id";
+constexpr const char* kHeld = "held";
 constexpr const char* kList = "restraints.json";
 // A limit may change many times a second, and the log's syncs share the disk.
 constexpr Duration kListRaisePeriod = 5s;
@@ -75,6 +76,23 @@ std::filesystem::path spare_folder_for(const std::filesystem::path& log_folder) 
       .concat(".restraints");
 }
 
+Result<orders::Set> read_saved_restraints(const std::filesystem::path& log_folder) {
+  orders::Set set(0);
+  double m_s = HUGE_VAL;
+  for (const std::filesystem::path& folder : {log_folder, spare_folder_for(log_folder)}) {
+    if (!exists(folder)) continue;
+    const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
+    m_s = std::min(m_s, TRY(LimitFile(*disk).load()));
+    for (const io::FileInfo& file : TRY(disk->list())) {
+      if (file.name == kList) set.load(TRY(read_note(*disk, kList)));
+      if (file.name == kHeld) set.impose(own(orders::Effect::kHold));
+      if (file.name.starts_with(kStopMark)) set.impose({orders::Source::kStopNode});
+    }
+  }
+  set.keep(own(orders::Effect::kLimit), m_s != HUGE_VAL, {Restraints::to_limit_um_s(m_s)});
+  return set;
+}
+
 void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
@@ -95,7 +113,7 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
       set_(static_cast<std::uint32_t>(entropy())),
       loop_(clock) {
   load_list();
-  held_ = &add("held", "a hold stands from before the restart; to lift it: " + how_to.lift_hold,
+  held_ = &add(kHeld, "a hold stands from before the restart; to lift it: " + how_to.lift_hold,
                own(orders::Effect::kHold));
   const Result<double> m_s = load_limit();
   set_speed_limit(m_s.value_or(0));

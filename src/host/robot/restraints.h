@@ -170,4 +170,10 @@ class Restraints {
 // Beside `log_folder`, with ".restraints" after its name.
 std::filesystem::path spare_folder_for(const std::filesystem::path& log_folder);
 
+// The file of each mark that stands for a stop begins so.
+inline constexpr std::string_view kStopMark = "stopped";
+
+// What a robot with that log would inherit, but for its base's faults. It writes nothing.
+Result<orders::Set> read_saved_restraints(const std::filesystem::path& log_folder);
+
 }  // namespace leash::host

@@ -14,7 +14,8 @@ import pytest
 
 from rig import BUILD, LEASH, ROOT, isolate, now, wait_for
 from rig.keeper import Firmware
-from rig.ros import Node
+from rig.orders import Desk
+from rig.ros import HOLD, LIMIT, STOP, Node
 from rig.stalls import Stalls
 
 ON_THE_EXAMPLES_BODY = f"""
@@ -79,30 +80,52 @@ def test_a_keeper_is_driven_only_while_a_person_holds_the_key(site):
     firmware.check_envelope()
 
 
-def test_a_ros_base_gets_a_config_that_the_bridge_takes(make_site):
+@pytest.mark.parametrize("stamps", [0, 1])
+def test_a_ros_base_with_early_odometry_gets_a_config_that_the_bridge_takes(make_site, stamps):
     isolate()
     site = make_site()
     base = Node(site, False, {}, ()).do("base", 1)
-    site.robot_config("r")
+    base.do("set", "reads_stamps", stamps).do("set", "odom_lead", -0.04)
+    ros = "[ros]\ncmd_vel_timeout_ms = 50\n" * stamps
+    site.robot_config("r", rest=ros)
     limits = Person(site).agrees().advice()["limits"]
-    assert limits["base_timeout_ms"] >= 40
+    assert limits["base_timeout_ms"] >= 50
     assert max(float(rest.split()[0]) for _, rest in base.of("cmd")) == 1
-    site.robot_config("r", limits="\n".join(f"{key} = {value}" for key, value in limits.items()))
+    site.robot_config("r", limits="\n".join(f"{key} = {value}" for key, value in limits.items()),
+                      rest=ros)
     assert site.leash("robot", "r.toml", "--check").returncode == 0
 
 
-@pytest.mark.parametrize("ending", ["ctrl-z", "signal", "hang-up", "stop topic"])
+def test_late_or_tapped_keys_move_nothing(site):
+    firmware = Firmware(site)
+    site.robot_config("r", rest=firmware.config)
+    person = Person(site).agrees(holds=False)
+    assert wait_for(lambda: len(firmware.commands) > 100, 60)
+    for keys, times in (1, 2), (40, 10):  # Two taps, and what a stalled link has saved up.
+        for _ in range(times):
+            os.write(person.keys, b" " * keys)
+            time.sleep(0.08)
+        count = len(firmware.commands)
+        assert wait_for(lambda: len(firmware.commands) > count + 50, 60)
+        assert not any(command.v or command.w for command in firmware.commands)
+    person.holds = True
+    assert wait_for(lambda: any(command.v for command in firmware.commands), 60)
+
+
+@pytest.mark.parametrize("ending", ["ctrl-z", "signal", "hang-up", "stop topic", "hold", "limit"])
 def test_each_way_of_ending_leaves_the_wheels_told_to_stand(make_site, ending):
     isolate()
     site = make_site()
-    base = Node(site, False, {}, ()).do("base", 1).pub("/leash/stop")
+    base = Node(site, False, {}, ()).do("base", 1).pub(STOP).pub(HOLD).pub(LIMIT)
     site.robot_config("r")
     person = Person(site, LEASH, "base-test", "r.toml", "--trials", 100).agrees()
     assert wait_for(lambda: any(float(rest.split()[0]) for _, rest in base.of("cmd")), 60)
     {"ctrl-z": lambda: os.write(person.keys, b"\x1a"),
      "signal": lambda: person.process.send_signal(signal.SIGTERM),
      "hang-up": lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), person.keys),
-     "stop topic": lambda: base.repeat("/leash/stop", 10, True)}[ending]()
+     "stop topic": lambda: base.repeat(STOP, 10, True),
+     "hold": lambda: base.repeat(HOLD, 10, True),
+     "limit": lambda: base.repeat(LIMIT, 10, 0.2)}[ending]()
     assert person.process.wait(60) == 2, person.said()
     assert (wait_for(lambda: base.of("cmd")[-1][1].startswith("0.000000 0.000000"), 10)
             or person.stalls.any(person.began, now()))  # A command that is late is not delivered.
@@ -116,11 +139,34 @@ def test_a_python_program_tests_its_own_base_on_the_floor(site):
     assert 0.3 < max(abs(float(row.split()[1])) for row in rows) < 3
 
 
-def test_it_is_refused_while_the_robot_runs(make_site):
+def refusal(site):
+    name = f"test-{len(site.started)}"
+    assert site.spawn(name, LEASH, "base-test", "r.toml", stdin=os.openpty()[1]).wait(60) == 2
+    return site.said(name)
+
+
+@pytest.mark.parametrize("file, words", [
+    ("r.log/held", "a hold"), ("r.log.restraints/speed_limit=0.3", "a limit of 0.3 m/s"),
+    ("r.log/stopped.leash.stop", "a stop"), ("r.log/restraints.json", "a stop")])
+def test_it_is_refused_under_a_saved_restraint(make_site, file, words):
+    isolate()
+    site = make_site()
+    site.robot_config("r")
+    (site.folder / file).parent.mkdir()
+    site.write(file, "")
+    assert words in refusal(site)
+
+
+def test_it_is_refused_while_the_robot_runs_and_under_an_order(make_site):
     isolate()
     site = make_site()
     site.robot_config("r", limits="base_timeout_ms = 50")
-    site.spawn("robot", LEASH, "robot", "r.toml")
+    robot = site.spawn("robot", LEASH, "robot", "r.toml")
     assert wait_for(lambda: "started" in site.said("robot"), 60)
-    assert site.spawn("test", LEASH, "base-test", "r.toml", stdin=os.openpty()[1]).wait(60) == 2
-    assert "stop the robot" in site.said("test")
+    assert "stop the robot" in refusal(site)
+    Desk(site).give("hold", "--all", why="a loose wheel")
+    saved = site.folder / "r.log/orders"
+    assert wait_for(lambda: saved.exists() and b"a loose wheel" in saved.read_bytes(), 60)
+    robot.terminate()
+    robot.wait(60)
+    assert "a loose wheel" in refusal(site)

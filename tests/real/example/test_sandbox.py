@@ -40,14 +40,14 @@ def test_a_robot_drives_on_what_it_writes_and_nothing_outlives_it(site):
 
 def test_flags_rewrite_a_config_until_it_is_edited(site):
     def run(*flags):
-        sandbox = start(site, "--robots", 2, "--address", f"127.0.0.1:{free_port()}",
+        sandbox = start(site, "--address", f"127.0.0.1:{free_port()}",
                         "--model", Kserve(steady(0.5)).url, *flags)
         sandbox.terminate()
         assert sandbox.wait(60) == 0
         return [(site.folder / "box" / name).read_text()
                 for name in ("robot-1.toml", "robot-2.toml", "robot-1.key")]
 
-    first, _, key = run()
+    first, _, key = run("--robots", 2)
     assert "pretend" not in first
     site.write("box/robot-1.toml", edited := first + "limits.max_speed = 0.3\n")
     first, second, same_key = run("--set", "robot.log.keep_days = 2")

@@ -389,7 +389,7 @@ void say(Publisher& p, const string& value) {
 
 int main() {
   for (auto name : {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off",
-                    "backdate", "travels"})
+                    "backdate", "travels", "reads_stamps"})
     knobs[name] = 0;
   knobs["raw_rows"] = 720;
   start();
@@ -452,7 +452,7 @@ int main() {
       hear_twist("/cmd_vel", name == "1", [](double v, double w, double stamp) {
         told_v = v;
         told_w = w;
-        told_at = now();
+        told_at = now() - (knobs.at("reads_stamps") ? wall() - stamp : 0);
         char text[99];
         snprintf(text, sizeof text, "cmd %.6f %.6f %.6f", v, w, stamp ? wall() - stamp : 0);
         print(text);
