@@ -36,6 +36,7 @@ shuffles for the three usual views add 0.5.
 
 ROS first measured 4.6 ms. The strips made that 3.8, and taking the buffer out of DDS's sample 3.6. We guessed that page faults were the rest, but raising glibc's trim threshold gained only 0.1 ms.
 Half of the time is the kernel's and Cyclone's own three copies. Reading the serialized sample would save one, and needs Cyclone's inner headers, which the bridge avoids.
+A profile of the whole bridge gives 42% to the receiving thread, 21% to libjpeg and 9% to libyuv. Cyclone's copies are 15%, or 0.8 ms, so saving one would still not reach 3 ms.
 
 ## Frozen pictures
 

@@ -10,6 +10,8 @@ Area: cameras. Status: fixed.
 
 A clock that was drawn over more than eight old buffers still drove. Frames are now compared by samples from all over.
 
-**Test.** `tests/real/cameras`, and `Images.ASensorThatIsStuckFromItsFirstFrameGivesNone`.
+Raw pictures were compared by whole rows, so a stuck one drove at full speed if four columns changed, as under a clock that is drawn down one side. Quarters of rows are now compared too.
+
+**Test.** `tests/real/cameras`, `RawFrames.AStuckPictureIsSeenWhereverAClockIsDrawn`, and `Images.ASensorThatIsStuckFromItsFirstFrameGivesNone`.
 
 **Cost.** One frame at each start.

@@ -25,20 +25,37 @@ RowPrint::RowPrint(const Raw& raw) {
         std::string_view(raw.bytes).substr(bytes * (i * (raw.height - 1) / (kRows - 1)), bytes);
     const std::size_t digest = std::hash<std::string_view>()(row);
     digest_ = 31 * digest_ + digest;
-    if (!row_has_detail(row)) continue;
-    rows_[i] = static_cast<std::uint32_t>(digest) | 1;
-    ++detailed_;
+    rows_.set(i, row, digest);
+    const std::string_view quarter = row.substr(bytes / 4 * (i % 4), bytes / 4);
+    quarters_.set(i, quarter, std::hash<std::string_view>()(quarter));
   }
 }
 
 bool RowPrint::resembles(const RowPrint& other) const {
-  return digest_ == other.digest_ || (detailed_ > 0 && 2 * rows_shared_with(other) >= detailed_);
+  // A few quarters may be only a logo on a dark picture.
+  return digest_ == other.digest_ || rows_.half_are_in(other.rows_, 1) ||
+         quarters_.half_are_in(other.quarters_, kRows / 4);
 }
 
 int RowPrint::rows_shared_with(const RowPrint& other) const {
+  return rows_.shared_with(other.rows_);
+}
+
+void RowPrint::Runs::set(int row, std::string_view bytes, std::size_t digest) {
+  if (!row_has_detail(bytes)) return;
+  digests[row] = static_cast<std::uint32_t>(digest) | 1;
+  ++detailed;
+}
+
+int RowPrint::Runs::shared_with(const Runs& other) const {
   int shared = 0;
-  for (int i = 0; i < kRows; ++i) shared += rows_[i] != 0 && rows_[i] == other.rows_[i] ? 1 : 0;
+  for (int i = 0; i < kRows; ++i)
+    shared += digests[i] != 0 && digests[i] == other.digests[i] ? 1 : 0;
   return shared;
+}
+
+bool RowPrint::Runs::half_are_in(const Runs& other, int least_detailed) const {
+  return detailed >= least_detailed && 2 * shared_with(other) >= detailed;
 }
 
 }  // namespace leash::jpeg

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "jpeg/raw.h"
 
@@ -13,7 +14,7 @@ class RowPrint {
  public:
   explicit RowPrint(const Raw& raw);
 
-  // All its rows are the same, or half of those with detail.
+  // All its rows are the same, or half of those with detail, or half of their quarters.
   [[nodiscard]] bool resembles(const RowPrint& other) const;
   // Those with detail.
   [[nodiscard]] int rows_shared_with(const RowPrint& other) const;
@@ -21,9 +22,18 @@ class RowPrint {
  private:
   static constexpr int kRows = 64;
 
+  struct Runs {
+    void set(int row, std::string_view bytes, std::size_t digest);
+    [[nodiscard]] int shared_with(const Runs& other) const;
+    [[nodiscard]] bool half_are_in(const Runs& other, int least_detailed) const;
+
+    std::array<std::uint32_t, kRows> digests{};  // 0: it is flat.
+    int detailed = 0;
+  };
+
   std::size_t digest_ = 0;
-  std::array<std::uint32_t, kRows> rows_{};  // Digests of evenly spread ones. 0: it is flat.
-  int detailed_ = 0;
+  Runs rows_;      // Evenly spread.
+  Runs quarters_;  // One of each row, in turn. Whatever is drawn down one side changes every row.
 };
 
 }  // namespace leash::jpeg

@@ -33,6 +33,25 @@ TEST(RawFrames, AnySizeIsEncodedWithinItsBoxOrRefused) {
       jpeg::take_pixels(Pixels("12345678", 8, 1, 3, PixelFormat::kMono8, SIZE_MAX / 2 + 1)));
 }
 
+TEST(RawFrames, AStuckPictureIsSeenWhereverAClockIsDrawn) {
+  constexpr int kSide = 256;
+  Random random(1);
+  std::vector<std::uint8_t> bytes(std::size_t{kSide} * kSide);
+  jpeg::FrameFilter filter(jpeg::Camera::kSensor);
+  const auto passes_with_new = [&](int columns, int rows) {
+    for (int i = 0; i < kSide * rows; ++i) {
+      if (i % kSide < columns) bytes[i] = static_cast<std::uint8_t>(random.uniform(0, 256));
+    }
+    const Pixels pixels(bytes.data(), bytes.size(), kSide, kSide, PixelFormat::kMono8);
+    return filter.check(*jpeg::take_pixels(pixels).value()).has_value();
+  };
+  for (int frame = 0; frame < 20; ++frame) {
+    EXPECT_TRUE(passes_with_new(kSide, kSide));
+    EXPECT_FALSE(passes_with_new(kSide, 20));
+    EXPECT_FALSE(passes_with_new(20, kSide));
+  }
+}
+
 TEST(RawFrames, QualityFallsQuicklyAndRisesSlowlyWithinItsBounds) {
   FrameEncoder encoder({.least_quality = 42});
   FrameEncoder fixed({});
