@@ -23,6 +23,8 @@ inline constexpr int kMaxNamedValues = 16;
 // The share by which a model's plan may be over a robot's limits, and be slowed to fit them.
 inline constexpr float kUsualTolerance = 0.25;
 inline constexpr float kMaxTolerance = 10;
+// A step that no lease reaches may be so many times as fast as the tolerance allows.
+inline constexpr double kNonsenseTimes = 2;
 // Names of nodes, addresses and model versions.
 inline constexpr std::size_t kMaxNameBytes = 128;
 

@@ -187,6 +187,39 @@ TEST(Translate, ASteeredBaseIsNotAskedToTurnOnTheSpot) {
             "step 1 turns on a radius of 0.1 m, and min_turn_radius_m is 0.8");
 }
 
+TEST(Translate, NoToleranceLetsASteeredBaseDriveAnotherPath) {
+  wire::Profile robot = usual_robot();
+  robot.set_min_radius_um(2'000'000);
+  for (const float tolerance : {0.25F, 1.2F}) {
+    const auto drives = [&](float v, float w) {
+      ModelOutput output = output_of(ModelOutput::VELOCITIES, {v, w});
+      output.set_tolerance(tolerance);
+      return translated(output, robot).has_value();
+    };
+    EXPECT_TRUE(drives(1, 0.66F));
+    EXPECT_FALSE(drives(1, 0.67F));
+    EXPECT_FALSE(drives(0.2F, -0.45F));
+    EXPECT_TRUE(drives(0, 0.09F));
+    EXPECT_FALSE(drives(0, 0.11F));
+  }
+}
+
+TEST(Translate, ASteeredBaseDrivesNoCircleForAPathThatStopsNearby) {
+  wire::Profile robot = usual_robot();
+  robot.set_min_radius_um(800'000);
+  const auto back = [](float first_m, float second_m) {
+    return output_of(ModelOutput::WAYPOINTS, {-first_m, 0, -second_m, 0, -second_m, 0});
+  };
+  EXPECT_EQ(metres_from(0, translated(back(0.04F, 0.05F), robot).value()), 0);
+  ModelOutput further = back(0.1F, 0.2F);
+  EXPECT_TRUE(translated(further));
+  EXPECT_FALSE(translated(further, robot));
+  wire::NamedValue& done = *further.add_named();
+  done.set_name("done");
+  done.set_value(1);
+  EXPECT_EQ(metres_from(0, translated(further, robot).value()), 0);
+}
+
 TEST(Translate, APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt) {
   constexpr double kAgeS = 0.375;
   ModelOutput output = output_of(ModelOutput::WAYPOINTS, {0.05F, 0, 0.1F, 0});

@@ -13,7 +13,8 @@ namespace {
 
 // A model that asks for exactly the limit lands this close to it, in single precision.
 constexpr double kRounding = 1e-5;
-constexpr double kBrokenTimes = 2;
+// The noise on a turn rate does not shrink with the rate, so a slower turn is judged as this one.
+constexpr double kSlowTurnRadS = 0.4;
 
 double limit_of(std::uint32_t micro) { return std::clamp<double>(micro, 1, INT32_MAX) / 1e6; }
 
@@ -41,12 +42,15 @@ Result<double> Fit::slowing(std::span<const Steering> steps, Duration each) cons
     const double over = times_the_limit(steps[nth]);
     const bool reached = static_cast<double>(nth) * to_seconds(each) * times < to_seconds(lease_);
     // A step that never drives matters only if it shows that the whole answer is nonsense.
-    const double most = (1 + tolerance_) * (reached ? 1 : kBrokenTimes);
+    const double most = (1 + tolerance_) * (reached ? 1 : wire::kNonsenseTimes);
     if (over > most * (1 + kRounding)) return too_fast(nth, steps[nth], most);
     if (!reached) continue;
     if (over > 1 + kRounding) times = std::max(times, over);
     const double radius_m = turning_.min_radius_m;
-    if ((std::abs(w) - (tolerance_ + kRounding) * turning_.max_rad_s) * radius_m > std::abs(v)) {
+    // A wider turn leaves the plan's path, so a tolerance that was raised for slowing is not for
+    // it.
+    const double share = std::min<double>(tolerance_, wire::kUsualTolerance) + kRounding;
+    if ((std::abs(w) - share * std::max(std::abs(w), kSlowTurnRadS)) * radius_m > std::abs(v)) {
       return fail("step {} turns on a radius of {:.3g} m, and min_turn_radius_m is {:g}", nth,
                   std::abs(v / w), radius_m);
     }

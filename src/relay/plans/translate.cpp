@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "guard/limits.h"
 #include "relay/plans/fit.h"
+#include "wire/done.h"
 #include "wire/network.h"
 
 namespace leash::relay {
@@ -64,6 +65,13 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
     last = waypoints.emplace_back(next);
   }
   double times = TRY(fit.slowing(legs, given));
+  if (stops_out_of_reach(waypoints, to_seconds(given), fit.turning()) &&
+      !wire::says_done(output.named())) {
+    return fail(
+        "the path stops {:.2f} m forward and {:.2f} m left, and with a min_turn_radius_m of {:g} "
+        "the robot cannot reach that",
+        last.real(), last.imag(), fit.turning().min_radius_m);
+  }
   if (fit.may_slow()) {
     times = std::max(times, spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s));
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstddef>
 #include <numbers>
+#include <utility>
 
 namespace leash::relay {
 namespace {
@@ -23,6 +24,8 @@ constexpr double kNoiseInRoughness = 4;
 // Sooner than this, a wait cannot be told from a gentle start.
 constexpr double kShortestWaitS = 0.5;
 constexpr double kSpreadOverS = 1;
+// A path stops if it ends slower than this, or at under a quarter of its top speed.
+constexpr double kStoppingMS = 0.05;
 
 // How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
 double roughness_m(std::span<const Place> waypoints) {
@@ -42,6 +45,17 @@ Place place_at(std::span<const Place> waypoints, double legs) {
   const auto leg = std::min(static_cast<std::size_t>(legs), waypoints.size() - 1);
   const Place from = leg == 0 ? Place{} : waypoints[leg - 1];
   return from + (waypoints[leg] - from) * (legs - static_cast<double>(leg));
+}
+
+bool stops_within(std::span<const Place> waypoints, double apart_s, double metres) {
+  double leg_m = 0;
+  double longest_m = 0;
+  for (Place last; const Place next : waypoints) {
+    leg_m = std::abs(next - std::exchange(last, next));
+    longest_m = std::max(longest_m, leg_m);
+  }
+  return std::abs(waypoints.back()) < metres &&
+         leg_m < std::max(longest_m / 4, kStoppingMS * apart_s);
 }
 
 }  // namespace
@@ -69,6 +83,9 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     return std::abs(at(time_s)) < std::min(noise_m, steady_m / 4);
   };
   const double passed_s = std::min(age_s + kSettleS, kMayPassS);
+  const bool steered = turning.min_radius_m > 0;
+  // A steered base has to, at the path's pace. But a whole circle is no way to follow a short path.
+  const bool drives_round = steered && !stops_within(waypoints, apart_s, turning.min_radius_m);
   std::vector<Steering> plan(steps);
   Place robot;
   double heading = 0;
@@ -82,9 +99,7 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     const double side =
         std::sin(std::clamp(std::arg(aim), -std::numbers::pi / 2, std::numbers::pi / 2));
     const double reach_m = std::max({std::abs(aim), std::abs(pace) * kAheadS, kLeastAimM});
-    // A steered base has to drive round, at the path's pace.
-    const bool steered = turning.min_radius_m > 0;
-    const double v = steered ? std::abs(pace) : std::max(pace.real(), 0.0);
+    const double v = drives_round ? std::abs(pace) : std::max(pace.real(), 0.0);
     const double most_rad_s =
         steered ? std::min(turning.max_rad_s, v / turning.min_radius_m) : turning.max_rad_s;
     const double w = std::clamp(2 * std::abs(pace) * side / reach_m, -most_rad_s, most_rad_s);
@@ -94,6 +109,11 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     plan[i] = {v, w};
   }
   return plan;
+}
+
+bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning) {
+  return stops_within(waypoints, apart_s, turning.min_radius_m) &&
+         waypoints.back().real() < kStillM && std::abs(waypoints.back()) > kLeastAimM;
 }
 
 double spread(std::span<const Place> waypoints, double apart_s, double age_s, double robot_m_s) {

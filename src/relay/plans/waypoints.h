@@ -26,6 +26,9 @@ struct Turning {
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
                              double step_s, Turning turning, double age_s);
 
+// Whether the path stops beside or behind a steered base, which pursue() then brings no nearer.
+bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning);
+
 // A path that has come to rest by `age_s` would move nothing. Gives how many times slower it must
 // be to take a robot that is behind it to its end, or else 1. The robot has gone at `robot_m_s`
 // since the capture, and is never sent further than is left of the path.

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from rig import SMALL, Kserve, metrics, now, slow, steady, wait_for
+from rig import NUMBERED, SMALL, Kserve, metrics, now, slow, steady, wait_for
 
 
 def cruises(robot, speed):
@@ -88,18 +88,30 @@ def test_no_start_or_stop_bends_the_path(site):
     assert min(radii(robot)) >= 0.8
 
 
-def test_a_steered_base_drives_round_to_waypoints_that_lead_behind_it(site):
-    goal = 4 * np.exp(1j * np.radians(120))
-
+def straight_to(*goals):
+    """A waypoint model that draws a line to each robot's goal."""
     def policy(inputs):
         time.sleep(0.15)
-        x, y, yaw = inputs["observation/state"][:3]
-        ahead = (goal - complex(x, y)) * np.exp(-1j * yaw)
+        x, y, yaw, *_, number = inputs["observation/state"]
+        ahead = (goals[int(number) - 1] - complex(x, y)) * np.exp(-1j * yaw)
         path = ahead / abs(ahead) * np.minimum(np.arange(1, 9) * 0.125, abs(ahead))
         return {"actions": np.stack([path.real, path.imag], 1)}
+    return Kserve(policy).url, SMALL + NUMBERED + 'output = { kind = "waypoints", step_ms = 250 }'
 
-    site.server(Kserve(policy).url, SMALL + 'output = { kind = "waypoints", step_ms = 250 }', 4)
+
+def test_a_steered_base_drives_round_to_waypoints_that_lead_behind_it(site):
+    goal = 4 * np.exp(1j * np.radians(120))
+    site.server(*straight_to(goal), 4)
     robot = site.robot(limits="min_turn_radius_m = 0.8")
     assert wait_for(lambda: any(abs(goal - complex(*tick[3:5])) < 0.4
                                 for tick in robot.ticks(now() - 1)), 25)
     assert min(radii(robot)) >= 0.799
+
+
+def test_a_steered_base_stops_beside_a_goal_that_it_cannot_reach_and_status_says_why(site):
+    site.server(*straight_to(0.3 + 0.4j, -0.05), 6)
+    beside, past = (site.robot(limits="min_turn_radius_m = 0.8") for _ in range(2))
+    beside.drives(0.2)
+    assert wait_for(lambda: "cannot reach that" in site.status().stdout, 30)
+    assert wait_for(lambda: len(past.events("answer")) > 10, 30)
+    assert beside.metres() < 1 and past.metres() == 0
