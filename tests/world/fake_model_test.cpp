@@ -61,6 +61,21 @@ TEST(FakePolicy, SpoilsItsShareOfAnswers) {
   EXPECT_NEAR(spoilt, 500, 60);
 }
 
+TEST(FakePolicy, ASpoiltValueIsTooFastForAGroupThatIsFasterThanTheFleet) {
+  const Scenario scenario = parse_scenario(R"(limits = {max_speed = 0.5}
+      robots = [{limits = {max_speed = 1}}]
+      servers = [{bad_share = 1}])")
+                                .value();
+  FakePolicy policy(scenario.servers[0], scenario.limits, 1, too_fast_for_all(scenario));
+  float fastest = 0;
+  for (int i = 0; i < 200; ++i) {
+    const wire::ModelOutput output = policy.answer(at_rest_seeking({3, 4})).value();
+    for (int at = 0; at < output.values_size(); at += 2)
+      fastest = std::max(fastest, output.values(at));
+  }
+  EXPECT_EQ(fastest, 3);
+}
+
 // How long a call lasts, and whether it is answered, if it is cancelled after 80 ms.
 std::pair<Duration, bool> cancelled_call(const std::string& text) {
   struct Listener : server::ModelListener {

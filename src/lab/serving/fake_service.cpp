@@ -91,7 +91,7 @@ class SharedModel {
               std::function<Duration()> run_time)
       : group_(scenario.server_group(server)),
         run_time_(std::move(run_time)),
-        policy_(group_, scenario.limits, stable_hash("model", seed)),
+        policy_(group_, scenario.limits, stable_hash("model", seed), too_fast_for_all(scenario)),
         accelerator_(
             group_, [this] { return policy_.draw_latency(); },
             [this, &scenario, server](Instant) {

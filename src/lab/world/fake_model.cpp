@@ -11,8 +11,9 @@ FakeModel::FakeModel(const Scenario& scenario, NodeIndex server, std::uint64_t s
       server_(server),
       group_(scenario.server_group(server)),
       clock_(scenario.nodes[server].clock),
-      policy_(group_, scenario.limits, stable_hash("model", seed)),
-      trial_policy_(group_, scenario.limits, stable_hash("trial", seed)),
+      policy_(group_, scenario.limits, stable_hash("model", seed), too_fast_for_all(scenario)),
+      trial_policy_(group_, scenario.limits, stable_hash("trial", seed),
+                    too_fast_for_all(scenario)),
       accelerator_(
           group_, [this] { return (in_trial_ ? trial_policy_ : policy_).draw_latency(); },
           [&scenario, server](Instant now) {
@@ -47,7 +48,8 @@ void FakeModel::suffer_faults(Duration time, server::ModelOutputs& outputs) cons
       }
       if (!output || output->values().empty()) continue;
       if (fault.kind == FaultKind::kWrongPlans) {
-        output->set_values(0, static_cast<float>(3 * scenario_.limits.linear.max_per_s / 1e6));
+        output->set_values(0, too_fast_for_all(scenario_) *
+                                  static_cast<float>(scenario_.limits.linear.max_per_s / 1e6));
       } else if (fault.kind == FaultKind::kShortPlans) {
         output->mutable_values()->Truncate(std::min(output->values_size(), 2 * fault.steps));
       }

@@ -21,9 +21,11 @@ class FakePolicy {
  public:
   static constexpr int kSteps = 20;
   static constexpr Duration kStep = 100ms;
+  static constexpr float kTooFast = 3;  // A spoilt value is so many times its limit.
 
   // `group` must outlive it.
-  FakePolicy(const ServerGroup& group, const guard::Limits& limits, std::uint64_t seed);
+  FakePolicy(const ServerGroup& group, const guard::Limits& limits, std::uint64_t seed,
+             float too_fast = kTooFast);
 
   Duration draw_latency();
   // Velocities in m/s and rad/s, from the capture on. Reads the state and the instruction, and
@@ -44,7 +46,11 @@ class FakePolicy {
   guard::Limits limits_;
   Random random_;
   std::uint64_t seed_;
+  float too_fast_;
 };
+
+// kTooFast, or more if a group is faster than the fleet, so that no relay can fit such a plan.
+float too_fast_for_all(const Scenario& scenario);
 
 // Tells a bad_share answer from a good one.
 bool is_spoilt(const wire::ModelOutput& output, const guard::Limits& limits);
