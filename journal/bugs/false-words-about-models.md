@@ -11,6 +11,9 @@ Area: models. Status: fixed.
 | `--check` exited with 2 for a model on which robots drove. | Triton's metadata does not mark optional inputs. | An input that the config lacks is a fault only if the call fails. | `Triton.AnInputThatItDeclares...` |
 | A full queue was blamed on a sound robot's frames. | Triton before 2.42 gives status 400 for every error. | Its two texts for a full queue and a timeout count as busy. | `Triton.AFullQueueOfAnOldOne...` |
 | `127.0.0.1` was sent as a TLS server name, which strict servers may refuse. | Every host was. | Only names are. | `SecureModel.IsSentAServerName...` |
+| `--check` passed a model that gave each row the first row's committed steps. | No made-up frame had any. | Each has steps, a delay and limits of its own. | `test_check_finds_a_model_that_gives...` |
+| `--check --image` passed a plan that stands for its first 0.8 s, and warned that a usable one with a fast 41st step suited no robot. | It judged every step alike. | It tells the steps that a default lease reaches from the rest, as the relay does. | `test_it_warns_of_plans...` |
+| A simulation with `bad_share`, and a group 1.3 times as fast as the fleet, reported 269 breaches of P5. 0.4.0 reported none. | Three times the fleet's limit is within what the relay fits for that group, and the audit lets no spoilt answer drive. | A spoilt value is three times the fastest group's limit. | `FakePolicy.ASpoiltValueIsTooFast...` |
 
 All were tested against stand-ins, and none against a real Triton.
 

@@ -227,6 +227,7 @@ wire::Observation sample_observation(const Config& config, std::size_t sample) {
       const std::uint64_t colour = halves[i / kColours % image.width < edge ? 0 : 1];
       rgb[i] = static_cast<char>(colour >> (8 * (i % kColours)));
     }
+    if (observation.has_running()) vary(*observation.mutable_running(), random);
   }
   const std::string jpeg = encode_jpeg(rgb, image.width, image.height);
   observation.add_images(jpeg);

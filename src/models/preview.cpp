@@ -24,10 +24,12 @@ struct Peaks {
   double rad_s = 0;
 };
 
-Peaks peaks_of(const wire::ModelOutput& output) {
+// Of the steps that begin before `until`.
+Peaks peaks_of(const wire::ModelOutput& output, Duration until = Duration::max()) {
   Peaks peaks;
   std::complex<double> last;
-  for (int i = 0; i + 1 < output.values_size(); i += 2) {
+  for (int i = 0; i + 1 < output.values_size() && i / 2 * Duration(output.step_us()) < until;
+       i += 2) {
     const std::complex<double> step(output.values(i), output.values(i + 1));
     const bool is_path = output.kind() == wire::ModelOutput::WAYPOINTS;
     const double speed =
@@ -139,17 +141,19 @@ std::string notes_on(const wire::ModelOutput& output) {
   }
   const guard::Limits usual;
   const double allowed = 1 + (output.has_tolerance() ? output.tolerance() : wire::kUsualTolerance);
-  const auto note_if_over = [&](double peak, const guard::AxisLimits& axis, std::string_view unit,
-                                std::string_view key) {
-    if (peak <= allowed * axis.max_per_s / 1e6) return;
+  const auto note_if_over = [&](double Peaks::*of, const guard::AxisLimits& axis,
+                                std::string_view unit, std::string_view key) {
+    const double peak = peaks_of(output).*of;
+    const double least_limit =
+        std::max(peaks_of(output, usual.expire_after).*of, peak / wire::kNonsenseTimes) / allowed;
+    if (least_limit <= axis.max_per_s / 1e6) return;
     notes += fmt::format(
         "note     the plan reaches {:.3g} {}, which suits no robot whose {} is under {:.3g}; check "
         "model.output's kind, columns and scales\n",
-        peak, unit, key, peak / allowed);
+        peak, unit, key, least_limit);
   };
-  const Peaks peaks = peaks_of(output);
-  note_if_over(peaks.m_s, usual.linear, "m/s", "max_speed");
-  note_if_over(peaks.rad_s, usual.angular, "rad/s", "max_turn_rate");
+  note_if_over(&Peaks::m_s, usual.linear, "m/s", "max_speed");
+  note_if_over(&Peaks::rad_s, usual.angular, "rad/s", "max_turn_rate");
   return notes;
 }
 
@@ -170,10 +174,13 @@ Result<std::string> preview(const Config& config, const Preview& wanted, Caller&
   }
   lines += list_steps(*output) + note_if_padded(config.image, jpeg) + notes_on(*output);
   constexpr double kCreep = 0.02;
-  if (const Peaks peaks = peaks_of(*output); peaks.m_s < kCreep && peaks.rad_s < kCreep) {
-    lines +=
-        "note     the plan hardly moves. If it should, check the prompt and model.output's "
-        "scales\n";
+  const Duration expiry = guard::Limits().expire_after;
+  if (const Peaks peaks = peaks_of(*output, expiry); peaks.m_s < kCreep && peaks.rad_s < kCreep) {
+    lines += fmt::format(
+        "note     the plan hardly moves in its first {} ms, and by default no later step drives. "
+        "If "
+        "it should, check the prompt, --state and model.output's scales\n",
+        expiry / 1ms);
   }
   return lines;
 }

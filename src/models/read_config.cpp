@@ -147,8 +147,9 @@ Tensor read_constant(config::Table table, InputNames& names) {
                                   {"int32", Type::kInt32},
                                   {"int64", Type::kInt64},
                                   {"bool", Type::kBool}});
-  const std::vector<double> values =
-      table.numbers("values", type == Type::kBool ? config::Range{0, 1} : config::Range{-2e9, 2e9});
+  const double most = type == Type::kFloat16 ? 65504 : 2e9;
+  const std::vector<double> values = table.numbers(
+      "values", type == Type::kBool ? config::Range{0, 1} : config::Range{-most, most});
   if (type < Type::kFloat16 && !std::ranges::all_of(values, is_whole)) {
     table.refuse("values", "write whole numbers");
   }

@@ -6,47 +6,12 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
+#include "wire/playback.h"
 
 namespace leash::models {
 namespace {
 
 constexpr std::size_t kLimits = 7;
-
-// Plays a plan forward from the capture.
-class Playback {
- public:
-  explicit Playback(const wire::Running& running)
-      : running_(running), step_(running.step_us()), at_(running.passed_us()) {}
-
-  [[nodiscard]] bool over() const { return at_ >= running_.linear_um_s_size() * step_; }
-  [[nodiscard]] std::complex<double> place() const { return place_; }
-
-  // Gives the mean speed and turn rate of as much of that time as the plan covers.
-  std::array<double, 2> advance(Duration time) {
-    const Duration from = at_;
-    double metres = 0;
-    const double heading = heading_;
-    for (const Duration until = at_ + time; at_ < until && !over();) {
-      const auto nth = static_cast<int>(at_ / step_);
-      const Duration part = std::min(until, (nth + 1) * step_) - at_;
-      const double part_m = running_.linear_um_s(nth) / 1e6 * to_seconds(part);
-      const double turn = running_.angular_urad_s(nth) / 1e6 * to_seconds(part);
-      place_ += part_m * std::polar(1.0, heading_ + turn / 2);
-      heading_ += turn;
-      metres += part_m;
-      at_ += part;
-    }
-    const double covered_s = to_seconds(at_ - from);
-    return {metres / covered_s, (heading_ - heading) / covered_s};
-  }
-
- private:
-  const wire::Running& running_;
-  Duration step_;
-  Duration at_;  // Since the first step began.
-  std::complex<double> place_;
-  double heading_ = 0;
-};
 
 }  // namespace
 
@@ -58,16 +23,15 @@ Result<Tensors> running_inputs(const Config& config, const wire::Observation& ob
       running.linear_um_s_size() != running.angular_urad_s_size()) {
     return fail(
         "the frame lacks what model.committed, delay and limits need: robots send that only while "
-        "a "
-        "server asks, and 0.4.0's robots and relays never do");
+        "a server asks, and 0.4.0's robots and relays never do");
   }
   const Output& output = config.output;
-  Playback playback(running);
+  wire::Playback playback(running);
   std::vector<float> values;
   double count = 0;
   for (std::size_t step = 0; step < wanted.steps; ++step) {
     count += playback.over() ? 0 : 1;
-    const auto [v, w] = playback.over() ? std::array{0.0, 0.0} : playback.advance(output.step);
+    const auto [v, w] = playback.advance(output.step);
     const bool is_path = output.kind == wire::ModelOutput::WAYPOINTS;
     const std::complex<double> place = playback.place() / double{output.linear_scale};
     const double turn = output.angular_scale == 0 ? 0 : w / output.angular_scale;
@@ -93,6 +57,18 @@ wire::Running sample_running() {
   }
   running.add_limits(0);
   return running;
+}
+
+void vary(wire::Running& running, Random& random) {
+  constexpr int kSteps = 10;
+  running.set_step_us(100'000);
+  running.set_passed_us(static_cast<std::uint32_t>(random.uniform(0, 500'000)));
+  running.set_delay_us(static_cast<std::uint32_t>(random.uniform(50'000, 450'000)));
+  for (auto* axis : {running.mutable_linear_um_s(), running.mutable_angular_urad_s()}) {
+    axis->Resize(kSteps, static_cast<std::int32_t>(random.uniform(0, 500'000)));
+  }
+  for (float& limit : *running.mutable_limits())
+    limit *= static_cast<float>(random.uniform(0.5, 1));
 }
 
 }  // namespace leash::models

@@ -1,6 +1,7 @@
 // The inputs that tell a model what its robot is running, and what that robot can do.
 #pragma once
 
+#include "base/random.h"
 #include "models/config.h"
 #include "models/tensor.h"
 
@@ -11,5 +12,7 @@ Result<Tensors> running_inputs(const Config& config, const wire::Observation& ob
 
 // A robot with the default limits, which has had no plan.
 wire::Running sample_running();
+// Gives it a plan, a delay and limits of its own, so that a proof shows whose a row was given.
+void vary(wire::Running& running, Random& random);
 
 }  // namespace leash::models

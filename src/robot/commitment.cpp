@@ -1,6 +1,9 @@
 #include "robot/commitment.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "wire/playback.h"
 
 namespace leash::robot {
 namespace {
@@ -17,8 +20,11 @@ void Commitment::on_start(Instant now, const wire::Plan& plan, Instant captured)
   const bool continues = FrameNumber{plan.frame().number()} > told_before_;
   // One that ends before the next plan could start would guide no step that drives.
   if (!continues && ends() > now + delay_) return;
-  plan_ = plan;
-  captured_ = captured;
+  *plan_.mutable_linear_um_s() = plan.linear_um_s();
+  *plan_.mutable_angular_urad_s() = plan.angular_urad_s();
+  plan_.set_step_us(plan.step_us());
+  plan_.set_passed_us(0);
+  played_to_ = captured;
   told_before_ = told_;
 }
 
@@ -34,18 +40,20 @@ wire::Running Commitment::tell(FrameNumber frame, Instant captured, const guard:
         limits.min_radius_um}) {
     running.add_limits(static_cast<float>(micro / 1e6));
   }
-  if (captured - drove_at_ > kLongestGap || captured >= ends()) forget();
-  if (plan_.linear_um_s().empty()) return running;
-
-  const Duration step(plan_.step_us());
-  const Duration passed = captured - captured_;
-  running.set_step_us(plan_.step_us());
-  running.set_passed_us(static_cast<std::uint32_t>((passed % step).count()));
-  for (auto nth = static_cast<int>(passed / step); nth < plan_.linear_um_s_size(); ++nth) {
-    running.add_linear_um_s(plan_.linear_um_s(nth));
-    running.add_angular_urad_s(plan_.angular_urad_s(nth));
+  *plan_.mutable_limits() = running.limits();
+  wire::Playback playback(plan_);
+  playback.advance(captured - std::exchange(played_to_, captured));
+  if (captured - drove_at_ > kLongestGap || playback.over()) {
+    forget();
+    return running;
   }
-  return running;
+  const Duration step(plan_.step_us());
+  for (auto* axis : {plan_.mutable_linear_um_s(), plan_.mutable_angular_urad_s()}) {
+    axis->erase(axis->begin(), axis->begin() + playback.passed() / step);
+  }
+  plan_.set_passed_us(static_cast<std::uint32_t>((playback.passed() % step).count()));
+  plan_.set_delay_us(running.delay_us());
+  return plan_;
 }
 
 }  // namespace leash::robot

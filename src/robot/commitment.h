@@ -24,12 +24,14 @@ class Commitment {
                      std::int32_t speed_limit_um_s);
 
  private:
+  // At the soonest, since a limit may slow it.
   [[nodiscard]] Instant ends() const {
-    return captured_ + plan_.linear_um_s_size() * Duration(plan_.step_us());
+    return played_to_ + plan_.linear_um_s_size() * Duration(plan_.step_us()) -
+           Duration(plan_.passed_us());
   }
 
-  wire::Plan plan_;
-  Instant captured_;
+  wire::Running plan_;  // What is left of it at `played_to_`.
+  Instant played_to_;
   Instant drove_at_;
   Duration delay_{};
   FrameNumber told_{};         // The newest frame that was sent.

@@ -49,6 +49,12 @@ TEST(Inputs, TellTheBudgetInMillisecondsIfItHasAName) {
   EXPECT_EQ(inputs.back(), float_tensor("left", {1, 1}, std::array{412.5F}));
 }
 
+TEST(Inputs, AConstantThatFloat16CannotHoldIsRefused) {
+  EXPECT_THAT(error_of(parse_config(R"(url = "ws://m"
+      constants = [{ name = "c", type = "float16", values = [70000] }])")),
+              HasSubstr("65504"));
+}
+
 // 50 ms are left of a step at 1 m/s, and then come 200 ms at 0.5 m/s and 1 rad/s.
 Result<Tensors> running_for(const std::string& keys) {
   wire::Observation observation = observation_marked(0);

@@ -67,6 +67,21 @@ TEST_F(Committed, TheStepsCountFromTheNewCaptureAndAreRenewed) {
   EXPECT_THAT(running.limits(), testing::ElementsAre(0.3F, 1.5, 1.5, 3, 4, 6, 0));
 }
 
+TEST_F(Committed, UnderASpeedLimitTheStepsPassOnlyAsFastAsTheyAreDriven) {
+  wire::Plan plan;
+  plan.mutable_frame()->set_number(++frame_);
+  plan.set_step_us(100'000);
+  plan.mutable_linear_um_s()->Resize(2, 1'000'000);
+  plan.mutable_angular_urad_s()->Resize(2, 0);
+  commitment_.on_planned_tick(capture_of(1));
+  commitment_.on_start(capture_of(1), plan, capture_of(1));
+  EXPECT_EQ(tell(250'000).passed_us(), 17'500);
+  EXPECT_EQ(tell(500'000).passed_us(), 52'500);
+  const wire::Running lifted = tell();
+  EXPECT_EQ(lifted.passed_us(), 22'500);
+  EXPECT_EQ(lifted.linear_um_s_size(), 1);
+}
+
 TEST_F(Committed, APlanThatIsNearlyOverGivesWayToTheNewest) {
   drive(10, 7);
   EXPECT_EQ(tell().angular_urad_s(0), 5);

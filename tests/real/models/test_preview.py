@@ -42,6 +42,8 @@ def test_it_warns_of_plans_that_no_robot_could_use(site):
             (for_the_picture(steady(50)), (0, "suits no robot whose max_speed is under 40")),
             (for_the_picture(steady(0.5, 30)), (0, "whose max_turn_rate is under 24")),
             (for_the_picture(steady(0.005)), (0, "hardly moves")),
+            (for_the_picture(np.r_[steady(0, steps=5), steady(0.5)]), (0, "hardly moves")),
+            (for_the_picture(np.r_[steady(0.5), steady(5)]), (0, "max_speed is under 2;")),
             (for_the_picture(steady(0.5, steps=101)), (2, "has 101 steps")),
             (for_the_picture(steady(0.5), "absent.jpg"), (2, "must be a readable JPEG")),
             (for_the_picture(steady(0.5), "."), (2, "must be a readable JPEG")),

@@ -42,7 +42,9 @@ def test_a_policy_that_samples_keeps_to_the_side_that_it_chose(site):
     site.server(Kserve(left_or_right).url, RUNNING, slots=42)
     robots = [site.robot() for _ in range(7)]
     posts = APART * np.arange(1, 5)
+    patience = now() + 120
     while robots:
+        assert now() < patience, robots[0].said()
         time.sleep(1)
         robots = [robot for robot in robots
                   if not any(tick[3] > posts[-1] + 0.5 for tick in robot.ticks(now() - 1))]
@@ -57,7 +59,8 @@ def test_a_model_that_joins_a_driving_fleet_is_told_its_steps_delay_and_limits(s
     told = []
 
     async def policy(inputs):
-        told.append(inputs)
+        if inputs["prompt"] in ("go", "anew"):
+            told.append(inputs)
         return {"actions": steady(0.5, 0.1)}
 
     def is_told(condition):
@@ -75,7 +78,8 @@ def test_a_model_that_joins_a_driving_fleet_is_told_its_steps_delay_and_limits(s
     assert np.allclose(inputs["limits"], [0.8, 1.5, 1.5, 3, 4, 6, 1])
 
     robot.do("robot.set_speed_limit(0.25)")
-    is_told(lambda inputs: inputs["limits"][0] == 0.25)
+    inputs = is_told(lambda inputs: inputs["limits"][0] == 0.25 and inputs["count"][0] > 0)
+    assert np.allclose(inputs["committed"][0], [0.25, 0.05])
     robot.do("robot.set_task('anew')")
     assert is_told(lambda inputs: inputs["prompt"] == "anew")["count"][0] == 0
 
@@ -85,7 +89,7 @@ def test_they_reach_each_row_of_a_served_policy_also_as_bfloat16(site):
     site.spawn("policy", sys.executable, "-uc", f"""
 import leash, numpy as np
 def infer(inputs):
-    if inputs["count"][0]:
+    if inputs["count"][0] and inputs["prompt"] == "go":
         print(inputs["committed"].shape, *inputs["committed"][0], inputs["limits"][0])
     return np.tile([inputs["limits"][0], 0.125], (20, 1))
 leash.serve(infer, version="nav-1", port={port})""")
@@ -94,3 +98,19 @@ leash.serve(infer, version="nav-1", port={port})""")
         site.robot(limits=f"max_speed = {top}").drives()
     assert wait_for(lambda: set(site.said("policy").splitlines()[1:]) == {
         "(30, 2) 0.5 0.125 0.5", "(30, 2) 0.75 0.125 0.75"}, 30), site.said("policy")
+
+
+def test_check_finds_a_model_that_gives_each_row_the_first_rows_committed_steps(site):
+    def check(source):
+        async def policy(inputs):
+            plans = np.array([steady(*state[:2]) for state in inputs["observation/state"]])
+            for row, plan in enumerate(plans):
+                frozen = min(inputs["count"][row, 0], 4)
+                plan[:frozen] = inputs["committed"][source(row), :frozen]
+            return {"actions": plans}
+
+        config = site.server_config("trial", Openpi(policy).url, RUNNING + "max_batch = 4")
+        return site.leash("server", config, "--check")
+
+    assert "each row got its own answer" in check(lambda row: row).stdout
+    assert "mend the model" in check(lambda _: 0).stderr
