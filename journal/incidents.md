@@ -22,7 +22,7 @@ A point rides with the next plan's batch. It starts a sync only if the robot tak
 Writing every frame to the card all day would be 31 GB of 24 kB frames. So frames wait in memory, and one clip of 30 s sent a fresh ext4 13 MB (`bench/card_writes.py --mark`).
 
 - **Budget.** A safety scanner may stop a robot hundreds of times a day. With one budget those stops would leave nothing for the collision, so halts may use only half of the savings. The savings are rebuilt from the files on the disk,
-  so a crash loop gains nothing but a mark's clip.
+  so a crash loop gains nothing but a mark's clip. A start does refill the savings if the clock is not yet set, or if a small `clips_mb` or a full disk has deleted the recent files.
 - **Finding halts.** The first version used the status, which is told once for each batch of tick reports. By reading, a parked robot's press of one tick could fall between two. Each report is now watched. The ROS bridge's halt at each start made a clip too, until the robot had to have run free first.
 - **The log's syncs.** They share the card, so a clip is written 128 kB at a time, with rests four times as long. With a clip's sync stuck for good, a real robot drove on, in bounded memory. The effect on a real SD card was not measured.
   On an imitated one (one sync at a time, of 8 ms and 4 MB/s), a robot with 59 kB frames at 30 Hz drove 0.50 m/s before and during a clip. A ring with no budget cost it more: 0.44 m/s throughout.
