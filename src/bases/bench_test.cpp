@@ -174,7 +174,7 @@ class Bench {
     if (base_.sense().local_stop)
       return fail("a stop, hold or limit came on, or the keeper was lost");
     const std::optional<Velocity> read = latest();
-    if (!read) return fail("odometry ceased");
+    if (!read) return fail("odometry ceased, or this computer stalled");
     const Velocity meant = within(*read, stroke.target);
     if (std::abs(read->linear_um_s - meant.linear_um_s) > 150'000 ||
         std::abs(read->angular_urad_s - meant.angular_urad_s) > 450'000) {

@@ -29,7 +29,11 @@ def read_encoders():
         body.run_until(leash.now())
         test.add_odometry(body.time, *body.encoders())
 threading.Thread(target=read_encoders, daemon=True).start()
-print(test.run(trials=1))
+try:
+    print(test.run(trials=1))
+except RuntimeError as refusal:
+    print(refusal)
+    sys.exit(2)  # As the command does.
 """
 
 
