@@ -8,7 +8,7 @@ Area: lab. Status: fixed.
 quarter step, as P4 demands. The audit took the time until the controller's next look after that expiry, and found room for a whole one. The robot
 cannot know when the controller looks.
 
-**Fix.** The audit allows for the base's lag. It still times the whole stop against 300 ms.
+**Fix.** The audit counts the time until the lease's expiry. Taking the whole lag off the look had passed steps that were two quarters too short. The audit still times the whole stop against 300 ms.
 
 Seed 3320029 froze a plan's first write for 24 ms. The base had begun to brake, and then jumped to that command. No stamp can prevent this, which is
-why the promises assume the controller's own limiter. The lab's base has none, so the audit holds a write that froze past its tick to the command before it.
+why the promises assume the controller's own limiter. The lab's base has none, so the audit holds a write that froze past its tick to the command of the tick before. After a silence, the wheels' speed counts.

@@ -6,4 +6,4 @@ Seed 72 of the search with radios gave "after a gap it did not brake", on a base
 A plan's first command, from 0.164 to 0.240 rad/s, never came. The robot could not know that, so it braked a full step from 0.240, to what the base
 still held. A longer step would have broken P4 if the command had come.
 
-The audit now allows an equal command only where the log shows such a lost one on the tick before. It still times the stop against 300 ms.
+The audit now allows an equal command only where the log shows such a lost one on the tick before, and no other tick is missing. It still times the stop against 300 ms.

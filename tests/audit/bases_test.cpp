@@ -1,6 +1,8 @@
 // The audit's rules for each kind of base, held to records that were doctored to break them.
 #include "audit/doctor.h"
+#include "guard/limiter.h"
 #include "lab/audit/audit.h"
+#include "lab/audit/motion.h"
 #include "lab/report/conclude.h"
 
 namespace leash::audit {
@@ -22,11 +24,22 @@ target = "pickers"
 )";
 }
 
-std::vector<Motor>::iterator after_a_gap(Doctor& run) {
+// Each plan's first tick freezes once it has read the clock, often until the next has begun.
+std::string with_frozen_writes(const std::string& limits) {
+  return limits + R"([[faults]]
+at_s = 1
+kind = "pause"
+target = "pickers"
+at_step = "sending"
+hold_ms = 38
+)";
+}
+
+std::vector<Motor>::iterator after_a_gap(Doctor& run, std::int32_t over_um_s = 310'000) {
   auto& rows = run.robot().motors;
-  const auto before = std::ranges::adjacent_find(rows, [](const Motor& last, const Motor& row) {
+  const auto before = std::ranges::adjacent_find(rows, [&](const Motor& last, const Motor& row) {
     return last.source == Source::kPlan && row.source == Source::kBrake &&
-           row.tick > last.tick + 1 && last.velocity.linear_um_s > 310'000;
+           row.tick > last.tick + 1 && last.velocity.linear_um_s > over_um_s;
   });
   if (before == rows.end()) throw std::runtime_error("no base drove through a freeze");
   return before + 1;
@@ -42,14 +55,7 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
 }
 
 TEST(Bases, AStampedWriteThatFrozePastItsTickIsHeldToTheCommandBefore) {
-  Doctor run(std::string(kTimeout) + R"(
-[[faults]]
-at_s = 1
-kind = "pause"
-target = "pickers"
-at_step = "sending"
-hold_ms = 38)",
-             "stamped");
+  Doctor run(with_frozen_writes(kTimeout), "stamped");
   EXPECT_EQ(run.audit().broken_promises, 0);
   for (const Motor* last = nullptr; Motor & row : run.robot().motors) {
     if (row.source == Source::kWatchdog || row.discarded) continue;
@@ -59,6 +65,41 @@ hold_ms = 38)",
     last = &row;
   }
   EXPECT_TRUE(breaks(run.audit(), kBounded, "it jumped"));
+}
+
+TEST(Bases, AStampedWriteThatFrozeAfterASilenceIsHeldToRest) {
+  const auto breaches = [](Source source, Velocity command) {
+    Verdict verdict;
+    MotionJudge judge("picker", guard::with_stamped_deadlines({}, 10ms), verdict);
+    const auto see = [&](Motor row, Duration late) {
+      const Instant start = Instant(1s) + row.tick * kTickPeriod;
+      row.sent = row.valid_until = start + late;
+      judge.see(row, start, start, guard::kNoSpeedLimit);
+    };
+    see({.velocity = {600'000, 0}, .base_before = {600'000, 0}, .source = Source::kPlan}, 0ms);
+    see({.tick = 10, .source = Source::kWatchdog}, 0ms);
+    see({.tick = 50, .velocity = command, .source = source}, 21ms);
+    return verdict.broken[kBounded].count;
+  };
+  EXPECT_EQ(breaches(Source::kStop, {}), 0);
+  EXPECT_EQ(breaches(Source::kPlan, {600'000, 0}), 1);
+}
+
+TEST(Bases, AStampedStepThatIsShortThoughItsLeaseLeftItTime) {
+  Doctor run(kTimeout, "stamped");
+  const auto row = run.first(Source::kBrake, 3s);
+  const auto accepts = [&](Duration expires, Duration next_look) {
+    for (records::Frame& frame : run.robot().frames) {
+      if (frame.frame == row[-1].frame) frame.captured = row->sent + expires - 490ms;
+    }
+    row[-1].sent = row->sent - 9ms;
+    row[-1].valid_until = row->sent + next_look;
+    row->velocity = guard::brake({}, row[-1].velocity, 1, 2);
+    return !breaks(run.audit(), kStops,
+                   place_of(Doctor::kRobot, *row) + ": with no plan it did not brake");
+  };
+  EXPECT_TRUE(accepts(3ms, 12ms));
+  EXPECT_FALSE(accepts(7ms, 12ms)) << "a step of three quarters had time";
 }
 
 TEST(Bases, AKeepersLogPassesAloneAndItsWheelsStayNearIt) {
@@ -151,6 +192,21 @@ TEST(Bases, ACommandAfterAFreezeThatDoesNotBrake) {
   const auto row = after_a_gap(run);
   row->velocity = row[-1].velocity;
   EXPECT_TRUE(breaks(run.audit(), kStops, "after a gap it did not brake"));
+}
+
+TEST(Bases, AStepMayHoldTheSpeedOnlyIfItUndoesTheRiseOfTheOneTickThatWasLost) {
+  Doctor run(with_frozen_writes("base_timeout_ms = 80\nbrake = 5\nturn_brake = 8\n"), "timeout");
+  const auto row = after_a_gap(run, 0);
+  ASSERT_EQ(row->tick, row[-1].tick + 2);
+  const auto accepts = [&](Tick gap, std::int32_t faster_um_s) {
+    row->velocity.linear_um_s += faster_um_s;
+    row[-1].velocity = row->velocity;
+    row[-1].tick = row->tick - 1 - gap;
+    return !breaks(run.audit(), kStops, "after a gap it did not brake");
+  };
+  EXPECT_TRUE(accepts(1, 0));
+  EXPECT_FALSE(accepts(2, 0));
+  EXPECT_FALSE(accepts(1, 1000));
 }
 
 TEST(Bases, APlanThatGoesOnAfterAFreeze) {

@@ -7,6 +7,9 @@ import json
 
 from beat import BRIEF_STALL
 from doctored import Cases, Row, Run, add, age_frame, put, where
+from motion import braked
+from scenario import LIMITS, Limits
+from timing import WAITED
 
 
 def reword(run: Run, old: str, new: str) -> None:
@@ -72,9 +75,23 @@ def skip_after_a_stall(run: Run, kind: str) -> None:
     run.drop(run.both(row))
     if kind == "timer":
         return stall(run, row, 11_000, 0)
+    pause(run, row)
+
+
+def pause(run: Run, row: Row) -> None:
     invent_fault(run, row, 0, "pause", ", for_s = 0.012")
     run.tables["faults"].append(
         run.tables["faults"][-1] | dict(run_us=str(int(row["run_us"]) + 12_000), undone="1"))
+
+
+def wait_with_a_quarter_to_spare(run: Run) -> None:
+    """A pause costs an eased stop one of its two spare quarters, and the tick after still waits."""
+    _, paused, short, waits, *_ = eased_tail(run)
+    pause(run, paused)
+    for row, by_us in (paused, 12_000), (short, 7000), (waits, 8000):
+        put_off(row, by_us)
+    for key, axis in zip("vw", Limits(LIMITS | dict(brake=12)).axes):
+        put(run.both(short), **{key: f"{braked(float(paused[key]), 15_000, axis):.6f}"})
 
 
 def shorten(run: Run, row: Row, share: float) -> None:
@@ -147,7 +164,9 @@ TASK_CASES: Cases = [
     (SUDDEN, lambda run: put_off(run.rows[run.rows.index(full_brake(run)) - 1], 1100)),
     ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[1], 0.6)),
     ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[2], 0.9)),
-    ("timing: a tick waited over 7.7 ms", lambda run: put_off(run.plan, 8000)),
+    (WAITED, lambda run: put_off(run.plan, 8000)),
+    (WAITED, lambda run: put_off(eased_tail(run)[3], 8000)),
+    (WAITED, wait_with_a_quarter_to_spare),
     ("timing: a command jerked a base that had begun to brake", wait_past_the_expiry),
     ("timing: a tick was put off for too long", lambda run: put_off(eased_tail(run)[3], 1000)),
     (IGNORED, lambda run: stop_during_a_wait(run, "local_stop")),

@@ -43,8 +43,9 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
       presses += fault->undone ? -1 : 1;
     }
     origin = std::min(row.boot == last.boot ? origin : kNever, row.sent - row.tick * kTickPeriod);
-    const Duration time = audit::time_for_step(scenario.robot_group(node).limits, last, row,
-                                               origin + row.tick * kTickPeriod, true);
+    const Instant lapses = last.valid_until - scenario.robot_group(node).limits.base.lag;
+    const Duration time =
+        audit::time_for_step(last, lapses, row, origin + row.tick * kTickPeriod, true);
     const bool eases =
         row.source == records::Source::kBrake &&
         audit::quarters_short(limits, last.velocity, row.velocity, time) == 0 &&

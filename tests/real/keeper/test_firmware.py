@@ -11,7 +11,7 @@ import pytest
 
 from rig import Kserve, now, run, slow, steady, wait_for
 from rig.basics import ROOT
-from rig.keeper import COMMAND, SETUP, Firmware, at_once, fields
+from rig.keeper import COMMAND, EASE, SETUP, Firmware, at_once, fields
 
 LONG_LEASES = "expire_after_ms = 1500"
 # To the robot's process, its clock gains on the crystal as fast as chrony can make it.
@@ -342,4 +342,28 @@ def test_an_eased_stop_is_gentle_and_ends_in_time(site):
     sets_off = [one.at for (_, a), (one, b) in zip(taken, taken[1:]) if b.v > a.v]
     assert not any(one.v for one in firmware.steps(began + 0.3)
                    if one.at < min(sets_off, default=began + 0.4))
+    firmware.check_envelope()
+
+
+def test_no_wheel_speeds_up_for_an_eased_step(site):
+    """Each lease ends in mid-rise, so the wheels are slower than the first eased steps."""
+    def note(frame):
+        if fields(frame)[0] == EASE:
+            eased.add(firmware.commands[-1])
+        return at_once(frame)
+
+    def from_behind():
+        """The wheels' steps under each such command."""
+        taken, steps = firmware.taken(), firmware.steps()
+        return [[one for one in steps if at.clock < one.clock < then.clock]
+                for (at, command), (then, _) in zip(taken, taken[1:])
+                if command in eased and 0 < at.v < command.v - 0.005]
+
+    firmware, eased = Firmware(site), set()
+    firmware.down = note
+    site.server(Kserve(slow(0.3, steady(1.0, 0.5))).url, slots=1)
+    site.robot(setup=SETUP, limits="stop_within_m = 0.15", rest=firmware.config)
+    assert wait_for(lambda: time.sleep(0.5) or len(from_behind()) >= 3, 50)
+    pairs = [pair for steps in from_behind() for pair in zip(steps, steps[1:])]
+    assert pairs and all(step.v <= last.v and step.w <= last.w for last, step in pairs)
     firmware.check_envelope()
