@@ -18,3 +18,11 @@ A renewal just after the first command would win 10 of those 20 ms, with a new k
 since more plans come too late to start. The first try also took the lag off the stamp, and gave 1.82. That was needless: a late look makes a stop late, and never revives a command.
 
 **Tests.** `Sim.AFrozenWriteStartsNoOldPlanOnABaseThatReadsStamps` and `LongStampedGap.*`.
+
+## A first command that lapsed unread
+
+In one of some 1,000 drawn fleets with frequent stalls, the log confirmed a command that the base had discarded. A plan with a lease of one tick started 16 ms late,
+7.5 ms before its expiry, and the base's next look came 9.9 ms later. A late tick already ended a running lease, but a start had no such rule.
+A plan now starts only while its expiry is the lag and 12 ms away, and a first command that leaves within the lag of the expiry is logged as late. A check before
+the write alone was not enough, since the write can freeze. With a lag of 10 ms, a tick that runs on time refuses no plan. With 20 ms, it refuses about half of the leases of one tick.
+The test is `StampedGap.NoPlanStartsIfItMightLapseBeforeTheBaseReadsIt`.

@@ -24,10 +24,17 @@ int quarters_if_lost(const Limits& limits, const Schedule& running, const Comman
   return quarters;
 }
 
+// A first command that comes later is too old, or may lapse before the base has read it.
+Instant starts_by(const Limits& limits, const Schedule& schedule) {
+  const Instant too_old = schedule.captured + limits.accept_within;
+  if (!limits.base.reads_stamps()) return too_old;
+  return std::min(too_old, schedule.expires - limits.base.lag);
+}
+
 // P1 lets no base take the command after this.
 Instant stale_after(const Limits& limits, const Schedule& running, const Command& command,
                     bool starts) {
-  return std::min(command.valid_until, starts ? running.captured + limits.accept_within : kNever);
+  return std::min(command.valid_until, starts ? starts_by(limits, running) : kNever);
 }
 
 }  // namespace
@@ -105,7 +112,7 @@ bool Pacer::arrives_in_time(Instant now, Duration lapse) const {
 // A base that only knows a timeout begins to count then.
 Instant Pacer::fresh_until(const Schedule& schedule, bool starts) const {
   Instant arrives = limits_.base.only_times_out() ? schedule.expires : kNever;
-  if (starts) arrives = std::min(arrives, schedule.captured + limits_.accept_within);
+  if (starts) arrives = std::min(arrives, starts_by(limits_, schedule));
   return arrives - timing_.time_to_send;
 }
 

@@ -259,6 +259,30 @@ TEST_F(StampedGap, ABlendGivesWayToTheBrakeIfTheBaseMightReadItAfterItsTick) {
   EXPECT_EQ(guard_.tick(last + 1us, {}, {}).cut, Cut::kLate);
 }
 
+TEST_F(StampedGap, NoPlanStartsIfItMightLapseBeforeTheBaseReadsIt) {
+  const Instant last = kGrid.start_of(10) + 2ms;
+  const Instant expires = last + kLongestStall + limits_.base.lag;
+  give(2, 10, expires + limits_.base.lag);
+  const Timing timing{.time_to_send = kLongestStall};
+  EXPECT_FALSE(Guard(guard_).tick(last + 1us, {}, timing).started);
+  const Report report = guard_.tick(last, {}, timing);
+  EXPECT_TRUE(report.started);
+  EXPECT_EQ(report.command.value().valid_until, expires);
+  EXPECT_EQ(report.command.value().accept_by, expires - limits_.base.lag);
+}
+
+TEST(Deadlines, APlanStartsEvenInTheLastMomentsOfItsLease) {
+  const Limits limits{.expire_after = 400ms};
+  Guard guard(limits, kGrid);
+  guard.tick(kGrid.start_of(0), {.base_at_rest = true}, {});
+  guard.sent(kGrid.start_of(0));
+  guard.take({.epoch = Epoch{1},
+              .instruction = InstructionId{1},
+              .durable = make_schedule(limits, kGrid, Steps(kFlatOut).plan(1),
+                                       kGrid.start_of(2) - 400ms, 1, {})});
+  EXPECT_TRUE(guard.tick(kGrid.start_of(2) - 1ms, {}, {.time_to_send = kLongestStall}).started);
+}
+
 struct SlowStampedGap : Gap {
   SlowStampedGap() : Gap(with_stamped_deadlines({}, 20ms)) {}
 };
