@@ -170,6 +170,18 @@ std::set<Duration> own_expiries(const lab::Scenario& fleet) {
   return expiries;
 }
 
+// Whether a fault gives some of the group's links a delay for all of the measured time.
+bool has_a_distance(const lab::ServerGroup& group, const lab::Scenario& fleet) {
+  return std::ranges::any_of(fleet.faults, [&](const lab::Fault& fault) {
+    const auto strikes = [&](lab::NodeRange nodes) {
+      return fault.target.first < nodes.end && nodes.first < fault.target.end;
+    };
+    return fault.delay && fault.at <= fleet.warmup &&
+           (!fault.lasts || fault.at + *fault.lasts >= fleet.warmup + fleet.duration) &&
+           (strikes(group.nodes) || strikes(fleet.relays.nodes));
+  });
+}
+
 // Names each group that has a round trip.
 Result<RoundTrips> by_group(const RoundTrips& given, const lab::Scenario& fleet) {
   if (!fleet.places.empty()) {
@@ -182,7 +194,14 @@ Result<RoundTrips> by_group(const RoundTrips& given, const lab::Scenario& fleet)
     if (group.nodes.size() == 0) continue;
     names.push_back(group.name);
     const auto own = given.find(given.contains(group.name) ? group.name : "");
-    if (own != given.end()) all[group.name] = own->second;
+    if (own == given.end()) continue;
+    if (has_a_distance(group, fleet)) {
+      return fail(
+          "a link fault of the scenario already gives the distance to {}; remove its delay_ms, or "
+          "leave out --round-trip",
+          group.name);
+    }
+    all[group.name] = own->second;
   }
   for (const auto& [name, ms] : given) {
     if (name.empty() || all.contains(name)) continue;

@@ -49,7 +49,7 @@ std::string verdict_on(const AtExpiry& at, double wanted) {
   if (at.fewest.servers == 0) {
     return fmt::format(
         "  No pool gives {}. The most is {}: hardly any plan reaches a robot in time.\n"
-        "  More servers cannot help; a faster model, camera, radio or disk can.\n",
+        "  More servers cannot help; a faster model, camera, network or disk can.\n",
         share, most);
   }
   if (!at.reachable) {

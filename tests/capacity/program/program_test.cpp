@@ -155,6 +155,10 @@ TEST_F(Capacity, RefusesBadInputInWords) {
            {"--round-trip far", "write 30, or zone=10"},
            {"--round-trip 10,30", "keep one"},
            {"--round-trip pol=30", "no servers are named"},
+           {file("far.toml",
+                 "faults = [{at_s = 0, kind = 'link', target = 'pool', delay_ms = 5}]") +
+                " --round-trip 60",
+            "already gives the distance to pool"},
            {"--curve 72,77", "write 1=72,2=77"},
            {"--curve 1=72,100=900", "from 1 to 64 frames"},
            {"--curve 1=72,4=92 --batch 8", "the curve ends at 4 frames"},
