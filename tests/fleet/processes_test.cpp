@@ -76,6 +76,30 @@ TEST(Run, RobotsShareAProcessUnlessAFaultNeedsTheirOwn) {
   expect_kept_and_driving_at_end(report);
   EXPECT_GT(report.metres, 6) << "which is all that the lone robot could drive";
   EXPECT_EQ(report.costs.at("robots").nodes, 4);
+  ASSERT_EQ(report.unchecked.size(), 1);
+  EXPECT_TRUE(report.unchecked[0].starts_with("P4 and P5 as on a real board, for the 3 of 4"));
+}
+
+void kill_child_of(const Child& run, const std::string& title) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", run.pid()));
+  for (pid_t child = 0; children >> child;) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", child)) >> name;
+    if (name == title && kill(child, SIGKILL) == 0) return;
+  }
+}
+
+TEST(Run, AKilledCrowdKeepsWhatItsRobotsHadSynced) {
+  const log::rig::ScratchFolder dir;
+  Child run = start_run(small_fleet(), {.dir = dir.path(), .lone_robots = 1});
+  wait_for_robot(dir.path(), "pickers:3");
+  std::this_thread::sleep_for(2s);
+  kill_child_of(run, "leash-crowd");
+  run.wait();
+  const audit::Report report = or_throw(report::conclude({dir.path()}));
+  EXPECT_EQ(report.crashes.size(), 3);
+  EXPECT_EQ(report.verdict.broken[audit::kLogged].count, 0);
+  EXPECT_GT(report.metres, 0);
 }
 
 // Runs the program, and kills one of its nodes from outside the scenario.
@@ -89,12 +113,7 @@ int status_after_crash_of(const std::string& title) {
     return fail("cannot start {}", LEASH_PROGRAM);
   }));
   wait_for_robot(out, "pickers:3");
-  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", run.pid()));
-  for (pid_t child = 0; children >> child;) {
-    std::string name;
-    std::ifstream(fmt::format("/proc/{}/comm", child)) >> name;
-    if (name == title && kill(child, SIGKILL) == 0) break;
-  }
+  kill_child_of(run, title);
   return run.wait().exit_code;
 }
 

@@ -70,7 +70,7 @@ auto other_fields(Is<Answer> auto& r) {
   return std::tie(r.at, r.server, r.frame, r.steps, r.boot, r.model_version, r.bad, r.step);
 }
 auto other_fields(Is<Plan> auto& r) { return std::tie(r.at, r.relay, r.boot, r.epoch, r.frame); }
-auto other_fields(Is<Life> auto& r) { return std::tie(r.at, r.node, r.event); }
+auto other_fields(Is<Life> auto& r) { return std::tie(r.at, r.node, r.event, r.in_crowd); }
 auto other_fields(Is<Fault> auto& r) { return std::tie(r.at, r.index, r.kind, r.node, r.undone); }
 auto other_fields(Is<Order> auto& r) { return std::tie(r.at, r.giver, r.event, r.id, r.relay); }
 auto other_fields(Is<HoldUp> auto& r) { return std::tie(r.at, r.late); }

@@ -100,6 +100,7 @@ struct Life {
   Duration at{};
   std::string node;
   Event event = Event::kStarted;
+  bool in_crowd = false;  // Of a start: the robot shares its process, and its disk is simulated.
 };
 
 // A fault was made or undone: one record for each node of its target, or one with the name of

@@ -38,7 +38,7 @@ bool needs_a_process(const Scenario& scenario, NodeIndex robot) {
 class Member final : private host::Board {
  public:
   Member(const Site& site, NodeIndex robot, int udp, io::Loop& loop)
-      : station_(site, robot, udp, &loop), disk_(site.log_folder(robot)) {
+      : station_(site, robot, udp, &loop), disk_(site.log_folder(robot), kSpillBytes) {
     network_.drive(control_);
     rig_.attach(control_, [this] { network_.reschedule(); });
   }
@@ -73,6 +73,7 @@ class Member final : private host::Board {
  private:
   static constexpr std::size_t kReports = 512;  // Ten seconds of ticks.
   static constexpr std::size_t kOrders = 32;
+  static constexpr std::size_t kSpillBytes = 1;  // What was synced must outlast a crash.
 
   [[nodiscard]] Instant now() const override { return station_.clock.now(); }
   [[nodiscard]] WallTime wall_clock() const override { return station_.clock.wall(); }

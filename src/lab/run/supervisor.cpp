@@ -143,15 +143,15 @@ Result<> Supervisor::start(NodeIndex node) {
   const Cast::NodeMain& main =
       relay ? cast_.relay : (about.role == wire::Role::kRobot ? cast_.robot : cast_.server);
   checkpoint_.last_alive = site_.clock.now();
+  const Crowd* crowd = crowd_of(node);
   for (const NodeIndex each : nodes_with(node)) {
     NodeState& state = site_.state(each);
     state.unsynced.forget();
     ++state.lives;
-    records_.write(
-        records::Life{checkpoint_.last_alive, scenario_.nodes[each].name, Event::kStarted});
+    records_.write(records::Life{checkpoint_.last_alive, scenario_.nodes[each].name,
+                                 Event::kStarted, crowd != nullptr});
     state.up = true;
   }
-  const Crowd* crowd = crowd_of(node);
   const std::string title =
       fmt::format("leash-{}", crowd != nullptr ? "crowd" : io::to_string(about.role));
   const auto live = [&]() -> Result<> {
@@ -195,8 +195,9 @@ Event Supervisor::judge(NodeIndex node, const ExitStatus& ending) {
   Process& process = processes_[node];
   if (process.asked_to_end && ending.clean()) return Event::kExited;
   process.crashed = true;
-  crashes_.push_back(fmt::format("{} {} at {:.1f} s", scenario_.nodes[node].name, ending.describe(),
-                                 to_seconds(site_.clock.now())));
+  crashes_.push_back(
+      fmt::format("{}{} {} at {:.1f} s", crowd_of(node) != nullptr ? "the leash-crowd of " : "",
+                  scenario_.nodes[node].name, ending.describe(), to_seconds(site_.clock.now())));
   return Event::kCrashed;
 }
 

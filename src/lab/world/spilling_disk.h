@@ -18,7 +18,9 @@ namespace leash::lab {
 // It must outlive its files.
 class SpillingDisk final : public io::Disk {
  public:
-  explicit SpillingDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // A sync spills a file once so many of its bytes wait. Those that wait die with the process.
+  explicit SpillingDisk(std::filesystem::path folder, std::size_t spill_bytes = 15 << 10)
+      : folder_(std::move(folder)), spill_bytes_(spill_bytes) {}
 
   Result<std::unique_ptr<io::File>> create(const std::string& name) override {
     TRY(spend_call());
@@ -68,7 +70,6 @@ class SpillingDisk final : public io::Disk {
   }
 
  private:
-  static constexpr std::size_t kSpillBytes = 15 << 10;
   static constexpr std::string_view kOnlyWrites = "a simulated robot only writes its log";
 
   struct Content {
@@ -90,7 +91,7 @@ class SpillingDisk final : public io::Disk {
     Result<> sync() override {
       return disk_.spend_call().map([&] {
         content_.synced = content_.tail.size();
-        if (content_.synced >= kSpillBytes) disk_.spill(name_, content_);
+        if (content_.synced >= disk_.spill_bytes_) disk_.spill(name_, content_);
       });
     }
 
@@ -119,6 +120,7 @@ class SpillingDisk final : public io::Disk {
   }
 
   std::filesystem::path folder_;
+  std::size_t spill_bytes_;
   std::map<std::string, Content> files_;
   std::optional<int> calls_left_;
   Result<> spilled_;
