@@ -61,7 +61,10 @@ TEST_F(DemandTest, ASitePleadsLeastForASlotThatHasNoOtherAtItsDistance) {
   add_robot().turn = Turn{.began = now_};
   weigh();
   EXPECT_EQ(need_told_to(near).site().held(), 1);
-  EXPECT_GT(need_told_to(far).site().held(), 1.5);
+  EXPECT_EQ(need_told_to(far).site().held(), 1) << "any second slot would double what it has";
+  offer(3, 10ms, 1);
+  EXPECT_EQ(need_told_to(near).site().held(), 2);
+  EXPECT_GT(need_told_to(far).site().held(), 2.5);
 }
 
 TEST_F(DemandTest, ASiteWhoseRobotsStandCountsItsSlotsForLess) {
