@@ -12,6 +12,10 @@ Area: models. Status: fixed.
 thought that the relay could not tell the two apart. It can: each heartbeat and frame says how far the robot has advanced. So the path
 is slowed to the robot's own mean speed since the request, to last a second at most. With no two reports 100 ms apart, it is left alone.
 
-**Test.** `Translate.APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt`, and `tests/real/models/test_fit.py`.
+The first fix left a gap. It slowed only a path whose last leg was over, while the steering takes a path's last 2 cm for "stay". With
+waypoints 25 cm apart, a robot that was 27 cm from its goal never moved. A path now counts as over once under 2 cm of it are left.
+
+**Test.** `Translate.AStandingRobotIsMovedByAShortPathOfAnyLength`, `Translate.APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt`, and `tests/real/models/test_fit.py`.
 
 **Cost.** None in metres: the fake model gives velocities. A robot that speeds up after its last report goes a little further than was reckoned.
+That did not show with half of the uplink lost: paths that stop dead from 1 m/s were passed by 11 cm at most, as with no loss, and as through a relay of 0.4.0.

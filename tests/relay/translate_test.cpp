@@ -234,5 +234,21 @@ TEST(Translate, APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt) {
   EXPECT_EQ(drives_m(INFINITY), 0);
 }
 
+TEST(Translate, AStandingRobotIsMovedByAShortPathOfAnyLength) {
+  constexpr double kAgeS = 0.375;
+  for (const int apart_ms : {100, 250}) {
+    for (int mm = 50; mm < 1000; mm += 5) {
+      ModelOutput output = output_of(ModelOutput::WAYPOINTS, {});
+      output.set_step_us(1000 * apart_ms);
+      for (int nth = 1; nth <= 12; ++nth) {
+        output.add_values(static_cast<float>(std::min(mm, nth * apart_ms)) / 1000);
+        output.add_values(0);
+      }
+      const wire::Plan plan = translated(output, usual_robot(), {kAgeS, 0}).value();
+      EXPECT_GE(plan.linear_um_s(4), 40'000) << mm << " mm, " << apart_ms << " ms apart";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace leash::relay

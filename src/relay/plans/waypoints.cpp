@@ -121,7 +121,11 @@ double spread(std::span<const Place> waypoints, double apart_s, double age_s, do
   std::size_t legs = waypoints.size();
   while (legs > 1 && std::abs(waypoints[legs - 2] - end) < kStillM / 2) --legs;
   const double rests_s = apart_s * static_cast<double>(legs);
-  if (legs == waypoints.size() || std::abs(end) < kStillM || rests_s > age_s + kSettleS) return 1;
+  // A last stretch that pursue() takes for "stay" moves nothing either.
+  const Place at_onset =
+      place_at(waypoints, std::min(rests_s, std::max(0.0, age_s) + kSettleS) / apart_s);
+  if (legs == waypoints.size() || std::abs(end) < kStillM || std::abs(end - at_onset) >= kStillM)
+    return 1;
   // By then the robot would be at its end, at its own pace.
   return std::max(1.0, std::min(kSpreadOverS, std::abs(end) / robot_m_s) / rests_s);
 }
