@@ -228,8 +228,7 @@ TEST(Translate, APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt) {
     return metres_from(kAgeS, translated(output, usual_robot(), {kAgeS, robot_m_s}).value());
   };
   EXPECT_GT(drives_m(0), 0.07);
-  // A path's last 2 cm mean "stay".
-  EXPECT_NEAR(drives_m(0.2), 0.15 - 0.2 * kAgeS - 0.01, 0.01);
+  EXPECT_NEAR(drives_m(0.2), 0.15 - 0.2 * kAgeS, 1e-4);
   EXPECT_EQ(drives_m(0.5), 0);
   EXPECT_EQ(drives_m(INFINITY), 0);
 }
@@ -237,7 +236,7 @@ TEST(Translate, APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt) {
 TEST(Translate, AStandingRobotIsMovedByAShortPathOfAnyLength) {
   constexpr double kAgeS = 0.375;
   for (const int apart_ms : {100, 250}) {
-    for (int mm = 50; mm < 1000; mm += 5) {
+    for (int mm = 25; mm < 1000; mm += 5) {
       ModelOutput output = output_of(ModelOutput::WAYPOINTS, {});
       output.set_step_us(1000 * apart_ms);
       for (int nth = 1; nth <= 12; ++nth) {
@@ -245,7 +244,7 @@ TEST(Translate, AStandingRobotIsMovedByAShortPathOfAnyLength) {
         output.add_values(0);
       }
       const wire::Plan plan = translated(output, usual_robot(), {kAgeS, 0}).value();
-      EXPECT_GE(plan.linear_um_s(4), 40'000) << mm << " mm, " << apart_ms << " ms apart";
+      EXPECT_GE(plan.linear_um_s(4), 20'000) << mm << " mm, " << apart_ms << " ms apart";
     }
   }
 }

@@ -11,8 +11,6 @@
 namespace leash::relay {
 namespace {
 
-// A model that asks for exactly the limit lands this close to it, in single precision.
-constexpr double kRounding = 1e-5;
 // The noise on a turn rate does not shrink with the rate, so a slower turn is judged as this one.
 constexpr double kSlowTurnRadS = 0.4;
 

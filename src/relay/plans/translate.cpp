@@ -64,7 +64,7 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
     legs.push_back({.linear_m_s = std::abs(next - last) / to_seconds(given)});
     last = waypoints.emplace_back(next);
   }
-  double times = TRY(fit.slowing(legs, given));
+  const double times = TRY(fit.slowing(legs, given));
   if (stops_out_of_reach(waypoints, to_seconds(given), fit.turning()) &&
       !wire::says_done(output.named())) {
     return fail(
@@ -72,17 +72,16 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
         "the robot cannot reach that",
         last.real(), last.imag(), fit.turning().min_radius_m);
   }
-  if (fit.may_slow()) {
-    times = std::max(times, spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s));
-  }
-  const Duration apart = slow_down(given, times, plan);
+  const double spread_by =
+      fit.may_slow() ? spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s) : 1;
+  const Duration apart = slow_down(given, std::max(times, spread_by), plan);
   const Duration step = std::min(apart, kLongestSteer);
   const auto steps =
       std::min<std::int64_t>(std::ssize(waypoints) * apart / step, guard::kMaxPlanSteps);
   plan.add_onset(onset.age_s);
   plan.add_onset(onset.robot_m_s);
   write_steps(pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
-                     fit.turning(), onset.age_s),
+                     fit.turning(), onset.age_s, spread_by > 1 ? onset.age_s : 0),
               step, fit, plan);
   return {};
 }

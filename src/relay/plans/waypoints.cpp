@@ -62,7 +62,7 @@ bool stops_within(std::span<const Place> waypoints, double apart_s, double metre
 
 // Pure pursuit, by a robot that is played forward from the capture.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, Turning turning, double age_s) {
+                             double step_s, Turning turning, double age_s, double behind_s) {
   const auto at = [&](double time_s) { return place_at(waypoints, time_s / apart_s); };
   const double end_s = apart_s * static_cast<double>(waypoints.size());
   // Near its end, too little of a path is left to go by. There it stays if it has also slowed.
@@ -92,7 +92,7 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
   for (int i = 0; i < steps; ++i) {
     const double time_s = i * step_s;
     const Place here = at(time_s);
-    if (stays(time_s) || waits(time_s + step_s)) continue;
+    if (stays(std::max(0.0, time_s - behind_s)) || waits(time_s + step_s)) continue;
     const Place to_own_axes = std::polar(1.0, -heading);
     const Place pace = (at(time_s + step_s) - here) / step_s * to_own_axes;
     const Place aim = (at(time_s + kAheadS) - robot) * to_own_axes;
@@ -127,7 +127,8 @@ double spread(std::span<const Place> waypoints, double apart_s, double age_s, do
   if (legs == waypoints.size() || std::abs(end) < kStillM || std::abs(end - at_onset) >= kStillM)
     return 1;
   // By then the robot would be at its end, at its own pace.
-  return std::max(1.0, std::min(kSpreadOverS, std::abs(end) / robot_m_s) / rests_s);
+  const double times = std::min(kSpreadOverS, std::abs(end) / robot_m_s) / rests_s;
+  return times > 1 + kRounding ? times : 1;
 }
 
 }  // namespace leash::relay

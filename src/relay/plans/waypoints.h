@@ -10,6 +10,9 @@ namespace leash::relay {
 // In metres from the robot at the capture: the real part forward, and the imaginary part left.
 using Place = std::complex<double>;
 
+// A model that asks for exactly some value lands this close to it, in single precision.
+inline constexpr double kRounding = 1e-5;
+
 struct Steering {
   double linear_m_s = 0;
   double angular_rad_s = 0;
@@ -22,9 +25,9 @@ struct Turning {
 
 // The robot is meant to be at `waypoints[i]` after (i + 1) * `apart_s`. Gives `steps` velocities,
 // each for `step_s`. None is backward, or faster than the path at that time. Those before `age_s`
-// will not drive.
+// will not drive. A robot that may be `behind_s` behind the path stays that much later.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, Turning turning, double age_s);
+                             double step_s, Turning turning, double age_s, double behind_s = 0);
 
 // Whether the path stops beside or behind a steered base, which pursue() then brings no nearer.
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning);

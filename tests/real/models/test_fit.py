@@ -111,7 +111,7 @@ def test_a_steered_base_drives_round_to_waypoints_that_lead_behind_it(site):
 def test_a_steered_base_stops_beside_a_goal_that_it_cannot_reach_and_status_says_why(site):
     site.server(*straight_to(0.3 + 0.4j, -0.05), 6)
     beside, past = (site.robot(limits="min_turn_radius_m = 0.8") for _ in range(2))
-    beside.drives(0.2)
+    assert wait_for(lambda: beside.metres() > 0.2, 30)
     assert wait_for(lambda: "cannot reach that" in site.status().stdout, 30)
     assert wait_for(lambda: len(past.events("answer")) > 10, 30)
     assert beside.metres() < 1 and past.metres() == 0
