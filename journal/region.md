@@ -46,7 +46,8 @@ A relay also counted all of its servers for each offer, which was about 5% of th
 
 [The manual](../docs/radios-and-places.md#how-leash-does-today) has the tables. On 500 GPUs the fresh share was 0.915 in an early run that had only the fourth mend and two small tunings. On a new seed it is 0.956.
 
-The longest wait is still 5 to 12 s, always at the largest site. There a radio cell's robots are at a dozen relays, and each relay judges the cell by one or two of them.
+On 600 GPUs and seed 9157, after the last mends to airtime, the longest wait was 6.6 s, and 6.2 with [a mend for small sites](bugs/small-site-keeps-one-slot.md).
+Before those mends it was 5 to 12 s, always at the largest site. There a radio cell's robots are at a dozen relays, and each relay judges the cell by one or two of them.
 In both long waits that were traced, a relay had cut its estimate of a cell to 0.35 or 0.40, and rationed one robot. Choosing relays by radio cell would end that, and was not tried.
 
 ## Five times as large
