@@ -102,6 +102,14 @@ TEST(Schedule, SlackSlowsEachRiseAndNoBrake) {
   EXPECT_EQ(schedule.at(20), (Velocity{22'500, 33'750}));
   EXPECT_EQ(schedule.at(24), (Velocity{112'500, 168'750}));
   EXPECT_EQ(schedule.at(25), (Velocity{32'500, 48'750}));
+  // On a tight curve, it is the turn rate that sets the pace.
+  const Steps tight({500'000, 1'500'000});
+  const Schedule turning =
+      make_schedule({}, kGrid, tight.plan(1), kGrid.origin, 20, {}, {}, {.slack = 5ms}).value();
+  EXPECT_EQ(turning.at(20), (Velocity{15'000, 45'000}));
+  EXPECT_EQ(turning.at(24), (Velocity{75'000, 225'000}));
+  EXPECT_EQ(turning.at(25), (Velocity{0, 105'000}));
+  EXPECT_EQ(turning.rest_tick, 26);
 }
 
 TEST(Schedule, ItsFirstCommandSuitsABaseThatHasLapsedAndOneThatHasNot) {
