@@ -1,10 +1,10 @@
 # A bench for a real GPU
 
-Area: capacity. Status: open.
+Area: capacity. Status: current.
 
 ## The problem
 
-Every figure of ours comes from a model that sleeps. Three things could differ on an accelerator: the time that it idles between batches, whether bf16's rounding fails the
+Every figure of ours came from a model that sleeps. Three things could differ on an accelerator: the time that it idles between batches, whether bf16's rounding fails the
 proof of batches, and so how far `leash capacity` is off.
 
 ## The bench
@@ -15,7 +15,22 @@ proof of batches, and so how far `leash capacity` is off.
 Random weights find no goal, so the first 20 steps of each plan are the example policy's. Letting the net only scale the speed by a tenth, as `examples/conv_net.py` does, would hide nine tenths of
 its rounding from the proof. So the other 30 steps are the net's own, at full size.
 
-**It has not run on a GPU,** since none could be had. It has run on a processor with a tiny net, which leaves the CUDA graphs untried. So whether bf16 passes the proof is still not known.
+## What an H200 showed
+
+[The manual](../docs/capacity.md#on-a-real-gpu) has the table. Each fleet ran once, with CUDA graphs, PyTorch 2.11 and websockets 10.4. `--eager` was not run.
+
+| rows | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| ms inside the model's process | 25.3 | 34.0 | 54.0 | 96.8 | 180.1 |
+| ms through the adapter | 29.5 | 39.3 | 58.6 | 105.6 | 199.5 |
+
+- **The proof passes in bf16.** The first row's answer moved by 0.004 at most, over all sizes. At expiry 1,500 the server had called every size within 5 s. At 500 it reached 8 rows within 2 s,
+  and then tried one more size each 11 s. Those fleets used 5 at most.
+- **A busy GPU idles for 11 to 15% of the time,** where the stand-in below had shown 7 to 10%. The gap includes copying the inputs to the device. So sending the next batch ahead could
+  give at most 13 to 18% more plans.
+- **`leash capacity` was within 9% in metres.** From `--check`'s curve it foretold fresh shares of 0.986, 0.607 and 0.641, and the runs had 0.984, 0.600 and 0.709.
+  The stand-in had suggested that this curve is always the better input. For 150 robots it was the worse. It puts 10 rows at 129 ms, where the run made a call of 9.8 rows each 115 ms.
+  Why `--check`'s calls were slower is not known.
 
 ## What a stand-in showed
 
@@ -36,4 +51,4 @@ The gap itself is not mended. With an instant model, 16 rows take 7 to 8 ms on c
 | --- | --- |
 | keep Python's large buffers, with `MALLOC_MMAP_THRESHOLD_` | no gain: 9 to 12.5 ms |
 | all on one core | 2 rows took 1.1 ms, against 4 ms on three busy cores. So a decoding thread seems to wait for the scheduler there. Free cores do not show it |
-| send the next batch while one runs | not built. It could gain the idle share at most, and a real GPU's host should first show how large that is |
+| send the next batch while one runs | not built. It could gain the idle share at most |
