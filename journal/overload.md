@@ -199,3 +199,16 @@ No relay got much over two thirds of its core in those runs, and each p99 was ov
 (p99 14 to 49 ms), 1,491 of 1,500 at 51% (6 ms), and 1,421 of 1,500 that batch at 68% (6 ms). So at three times its limit a relay keeps 57% of its best, where
 the aim was 80%. These runs came before the planning of turns was slowed along with the turns. One run of each load after that gave 388 of 2,500 at 56% (p99 8 ms),
 1,043 of 1,500 that batch, 1,066 of 4,500 (75% of the best), 146 with busy loops, and 91 of 600 and 85 of 1,200 with large frames.
+
+## Against 0.4.0 on an idle machine
+
+Three runs of each in turn, on EPYC cores, with no real-time priority:
+
+| | CPU, % | p99, ms | fresh ticks, % |
+| --- | --- | --- | --- |
+| 2,500 robots, 0.4.0 | 85, 83, 74 | 9, 40, 5 | 11.4, 14.6, 15.8 |
+| now | 78, 81, 81 | 48, 53, 16 | 13.0, 12.7, 15.1 |
+| 1,500 that all drive, 0.4.0 | 81, 69, 76 | 54, 14, 35 | 95.6, 98.3, 98.0 |
+| now | 56, 60, 63 | 3, 5, 4 | 98.5, 98.6, 98.6 |
+
+So on a short pool there is no gain at 2,500, and the tail is worse. Both releases throttle there, so their shares of the core say little.

@@ -84,3 +84,16 @@ All runs had six busy cores, a zone lost from 40 to 60 s, and the largest site c
 | 370 robots at three sites, simulated | 10,575 | 0.721 | 222 | 199 | 103 | 222 |
 | the same as processes, 50 of them alone | 10,138 | 0.692 | 221 | 175 | 94 | 209 |
 | the tenth as processes, 100 alone, which overloaded the cores | 7,246 | 0.218 | 85 | | | |
+
+On an idle machine with 32 cores, the tenth ran with 500 robots alone, on seed 6403. Each cell of the first two rows has three runs of 25 s, made in turn.
+
+| | m per server-second | fresh | jolts a metre | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| before these changes, all robots alone | 9.23, 9.84, 9.95 | 0.83, 0.90, 0.94 | 0.50, 0.49, 0.21 | 15.6, 10.5, 3.5 | 9.7, 5.8, 5.3 |
+| as processes | 10.08, 10.02, 9.98 | 0.946, 0.952, 0.958 | 0.26, 0.24, 0.23 | 3.5, 2.9, 2.6 | 7.4, 7.3, 4.8 |
+| simulated | 9.99 | 0.965 | 0.19 | 2.4 | 4.2 |
+| as processes for 60 s, with both faults | 9.23 | 0.852 | 0.96 | 13.1 | 8.7 |
+| the same, simulated | 9.43 | 0.889 | 0.70 | 6.0 | 7.7 |
+
+The first run of the first row skipped ten ticks with no excuse, while the host kept the cores waiting for 7 s in all. Its records were not kept. No other run
+broke a promise. Real processes drive as far as simulated ones, but under faults they stop twice as often, for a cause not yet found.

@@ -36,7 +36,8 @@ class RunsTest(unittest.TestCase):
     def test_a_broken_promise_keeps_the_records(self) -> None:
         report = {"broken_promises": 1, "findings": ["a stale plan"]}
         with contextlib.redirect_stderr(io.StringIO()) as said:
-            self.assertEqual(runs.audited("tiny", pretend(report, "exit 1"), TINY), report)
+            self.assertEqual(runs.audited("tiny", pretend(report, "exit 1"), TINY),
+                             report | {"warnings": []})
         self.assert_kept("out/report.json", said.getvalue())
 
     def test_a_crash_keeps_the_records_and_ends_the_script(self) -> None:
