@@ -184,17 +184,18 @@ AcceptedBundle::AcceptedBundle(Sessions& sessions, LinkId link, const Probe& fir
 
 LinkId AcceptedBundle::join(LinkId session, std::size_t interface) {
   if (interface >= legs_.size()) legs_.resize(interface + 1);
-  return std::exchange(legs_[interface], {{session}}).session;
+  return std::exchange(legs_[interface], {{session}, sessions_.now()}).session;
 }
 
 void AcceptedBundle::send(std::string_view bytes) const {
   for (const Leg& leg : legs_) leg.send(sessions_, bytes);
 }
 
-bool AcceptedBundle::on_datagram(LinkId session, std::string_view datagram) {
+bool AcceptedBundle::on_datagram(Instant now, LinkId session, std::string_view datagram) {
   const std::optional<Header> header = token_ != 0 ? read_header(datagram) : std::nullopt;
   if (!header) return true;
   const auto leg = std::ranges::find(legs_, session, &Leg::session);
+  if (leg != legs_.end()) leg->heard = heard_ = now;
   if (leg != legs_.end() && is_first_copy(leg->arrivals, header->sequence) && leg->lacking > 0) {
     const Probe::Load& load = leg->awaited.load();
     if (header->sequence - load.first() < load.count() && --leg->lacking == 0) {
@@ -221,5 +222,13 @@ void AcceptedBundle::on_probe(LinkId session, const Probe& probe) {
 }
 
 std::vector<LinkId> AcceptedBundle::sessions() const { return sessions_in(legs_); }
+
+InterfaceUse AcceptedBundle::interface_use() const {
+  InterfaceUse use;
+  for (std::size_t index = 0; index < legs_.size(); ++index) {
+    if (legs_[index].heard < heard_ - kRedialAfter) use.silent |= 1U << index;
+  }
+  return use;
+}
 
 }  // namespace leash::wire

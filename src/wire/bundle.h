@@ -73,13 +73,16 @@ class AcceptedBundle {
   LinkId join(LinkId session, std::size_t interface);
   void send(std::string_view bytes) const;
   // False if it has already come by another route.
-  bool on_datagram(LinkId session, std::string_view datagram);
+  bool on_datagram(Instant now, LinkId session, std::string_view datagram);
   void on_probe(LinkId session, const Probe& probe);
 
   [[nodiscard]] std::vector<LinkId> sessions() const;
+  // Of the dialler's interfaces. The dialler misses one that still hears, but cannot send.
+  [[nodiscard]] InterfaceUse interface_use() const;
 
  private:
   struct Leg : Route {
+    Instant heard = kNever;
     Arrivals arrivals;
     Probe awaited;
     std::uint32_t lacking = 0;  // The datagrams until that is answered.
@@ -88,6 +91,7 @@ class AcceptedBundle {
   Sessions& sessions_;
   std::uint64_t token_;
   std::vector<Leg> legs_;  // By the dialler's interface. Some may have no session.
+  Instant heard_;          // By any route.
   Arrivals arrivals_;
 };
 

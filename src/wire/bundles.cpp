@@ -41,7 +41,8 @@ void Bundles::send(LinkId link, std::string_view bytes) {
 }
 
 InterfaceUse Bundles::interface_use(LinkId link) const {
-  const DialledBundle* bundle = bundle_in(dialled_, link);
+  if (const DialledBundle* bundle = bundle_in(dialled_, link)) return bundle->interface_use();
+  const AcceptedBundle* bundle = bundle_in(accepted_, link);
   return bundle != nullptr ? bundle->interface_use() : InterfaceUse{};
 }
 
@@ -78,7 +79,7 @@ std::optional<LinkId> Bundles::on_datagram(Instant now, LinkId session, std::str
   if (DialledBundle* dialled = bundle_in(dialled_, link)) {
     if (!dialled->on_datagram(now, session, datagram)) return {};
   } else if (AcceptedBundle* accepted = bundle_in(accepted_, link)) {
-    if (!accepted->on_datagram(session, datagram)) return {};
+    if (!accepted->on_datagram(now, session, datagram)) return {};
   }
   return link;
 }

@@ -116,6 +116,18 @@ def test_an_interface_may_come_late_and_be_made_anew(make_site):
     assert wait_for(lambda: carries_frames("wifi"), 30)
 
 
+def test_status_names_a_radio_that_hears_but_cannot_send(make_site):
+    vehicle = Vehicle(make_site)
+    robot = vehicle.robot()
+    need(wait_for(lambda: bytes_from("cell") > 40_000, 30), "no frame goes by the second")
+    nft("""table inet air { chain in { type filter hook input priority 0
+                                       iifname cell meta l4proto udp drop; }; }""")
+    assert wait_for(lambda: "radio_down" in vehicle.site.status("--json").stdout, 30)
+    robot.drives()
+    silence("none")
+    assert wait_for(lambda: "radio_down" not in vehicle.site.status("--json").stdout, 30)
+
+
 def test_a_robot_drives_behind_a_strict_rp_filter_and_names_it(make_site):
     vehicle = Vehicle(make_site)
     for name in "all", "cell":
