@@ -1,6 +1,6 @@
 # A robot stayed with a relay that heard only broken servers
 
-Area: relay choice. Status: fixed.
+Area: relay choice. Status: open.
 
 **Found by** a model testing the choice of relays. Each of two relays heard one server, and the standby's never gave a plan. After a blink
 moved a robot there, it stood, beside a sound relay and an idle server.
@@ -23,4 +23,13 @@ a server had idled counted as failure: `Paths.AndTheTimeForWhichThatServerIdledD
 servers are broken or too slow now asks for copies of frames, and probes with those, so the verdict lasts as long as the fault. Leaving a broken relay
 sooner was tried first. It made each return cheaper, but failed both tests of a prompt return.
 
-**Test.** `Paths.ARobotLeavesBrokenServersForASingleSoundSlot`, `Paths.SamplesKeepARobotFromBrokenServersAndShowTheirMend`.
+**Test.** `Paths.ARobotLeavesBrokenServersForASingleSoundSlot`, `Samples.KeepARobotFromBrokenServersAndShowTheirMend`.
+
+**Samples that were never used.** A standby refused each sample whose goal image it lacked, and a sample left as one burst, which a short queue cut. With real
+processes, a robot that got a new goal image never returned to a server that had been slow. The goal image now goes first, and both go in parts as frames do.
+
+**Test.** `Samples.GoOnThoughTheRobotHasANewGoalImage`, `Samples.PassAQueueThatIsShorterThanAFrame`.
+
+**Still open.** [A slow spell can narrow a server](slow-spell-narrows-server.md), and only calls that fill its slots widen it again. Samples do not,
+so its relay goes on offering few slots, and draws nobody back. A real server kept 4 slots of 8, and a simulated one 1 of 16:
+`tests/known-bugs/suites/narrowed-server-draws-nobody.py`.

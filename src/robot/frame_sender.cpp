@@ -21,6 +21,13 @@ constexpr Duration kLongestFrameGap = 400ms;
 constexpr Duration kAnswersCome = 250ms;
 constexpr Duration kRestAfter = 1500ms;
 
+void carry_goal(Instant now, const Pilot& pilot, RelayLink& to) {
+  wire::Envelope message;
+  message.mutable_goal()->set_image(pilot.goal_image());
+  to.courier.drop_all();
+  to.courier.send_surely(now, to.channel, message);
+}
+
 }  // namespace
 
 bool FrameSender::offer(Instant now, RelayLink& primary, const CameraFrame& frame,
@@ -49,11 +56,14 @@ void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary)
   if (!primary.courier.backed_up()) send_last_frame(now, primary);
 }
 
-void FrameSender::send_sample(const RelayLink& primary, RelayLink& standby) const {
+void FrameSender::send_sample(Instant now, const RelayLink& primary, RelayLink& standby) const {
+  if (standby.courier.busy()) return;
   if (!std::exchange(standby.wants_sample, false) || standby.servers == primary.servers) return;
+  if (pilot_.goal_digest() != 0 && pilot_.goal_digest() != standby.goal_digest)
+    return carry_goal(now, pilot_, standby);
   wire::Envelope sample = last_frame_;
   sample.mutable_frame()->clear_epoch();
-  standby.channel.send(sample);
+  standby.courier.send(now, standby.channel, sample, now + kFrameStuckAfter);
 }
 
 void FrameSender::on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary) {
@@ -69,12 +79,14 @@ void FrameSender::on_current_echo(const wire::Echo& echo) {
   goal_sender_.on_echo(wire::to_instant(echo.heartbeat_sent_us()), echo.goal_digest());
 }
 
-void FrameSender::on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt) {
+void FrameSender::on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt,
+                             bool is_primary) {
   if (!from.courier.on_receipt(now, from.channel, receipt)) {
     if (losses_.awaits_a_frame() && !from.courier.busy())
       from.filled_until = from.burst_until = now + kReceiptsCome;
     return;
   }
+  if (!is_primary) return;
   if (!from.courier.trickles()) losses_.on_progress();
   from.filled_until = now + (from.courier.busy() ? kReceiptsCome : 0s);
   if (carried_goal_ == 0 || from.courier.busy()) return;
@@ -102,10 +114,7 @@ void FrameSender::send_goal(Instant now, RelayLink* primary) {
     primary->courier.drop_all();
   }
   if (!goal_sender_.take_turn(now, digest, pilot_.goal_image().size())) return;
-  wire::Envelope message;
-  message.mutable_goal()->set_image(pilot_.goal_image());
-  primary->courier.drop_all();
-  primary->courier.send_surely(now, primary->channel, message);
+  carry_goal(now, pilot_, *primary);
   if (primary->courier.busy()) carried_goal_ = digest;
 }
 

@@ -44,12 +44,12 @@ class FrameSender {
   // Repeats the last frame, if the relay that was left may have missed it.
   void resend(Instant now, const RelayLink& left, RelayLink& primary);
   // Copies the last frame to a standby that has asked for one. Only a call can show that its
-  // servers are mended.
-  void send_sample(const RelayLink& primary, RelayLink& standby) const;
+  // servers are mended. A standby that lacks the frame's goal image gets that first.
+  void send_sample(Instant now, const RelayLink& primary, RelayLink& standby) const;
   void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary);
   // Likewise, once the echo is known to be of the present epoch.
   void on_current_echo(const wire::Echo& echo);
-  void on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt);
+  void on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt, bool is_primary);
   void on_timer(Instant now, RelayLink* primary);
 
   // Heartbeats pass, and for some time nothing larger has.

@@ -527,23 +527,72 @@ TEST_F(Paths, ARobotLeavesBrokenServersForASingleSoundSlot) {
   EXPECT_GT(speed_for(20s), 0.1);
 }
 
-TEST_F(Paths, SamplesKeepARobotFromBrokenServersAndShowTheirMend) {
-  start({.model = 300ms, .slots = 16});
-  const std::string first = steering().name;
-  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 8});
-  other.warm_up();
-  rig::ShapedLink cut(board_, {.loss = 1});
-  other.port.send_over(cut, first);
-  server_->port.send_over(cut, first == "a" ? "b" : "a");
-  board_.run_for(10s);
-  const auto sound = std::exchange(server_->output, [](std::uint64_t) { return fail("broken"); });
-  board_.run_for(10s);
-  const Epoch away = epoch();
-  EXPECT_GT(speed_for(100s), 0.9);
-  EXPECT_EQ(epoch(), away);
-  server_->output = sound;
-  board_.run_for(8s);
-  EXPECT_GT(epoch(), away);
+// Each relay hears a server of its own, and the robot's relay hears the wider one.
+class Samples : public Paths {
+ protected:
+  void split(Site site) {
+    site.slots = 16;
+    start(site);
+    const std::string first = steering().name;
+    other_.emplace(board_, server::Options{.name = "other", .relays = {"a", "b"}, .slots = 8});
+    other_->latency = site.model;
+    other_->warm_up();
+    other_->port.send_over(cut_, first);
+    server_->port.send_over(cut_, first == "a" ? "b" : "a");
+    board_.run_for(10s);
+  }
+
+  // Once the robot has left, it drives on at the other relay until soon after `mend`.
+  void expect_away_until(const std::function<void()>& mend) {
+    board_.run_for(10s);
+    const Epoch away = epoch();
+    EXPECT_GT(speed_for(100s), 0.9);
+    EXPECT_EQ(epoch(), away);
+    mend();
+    board_.run_for(8s);
+    EXPECT_GT(epoch(), away);
+  }
+
+  void expect_away_while_broken() {
+    const auto sound = std::exchange(server_->output, [](std::uint64_t) { return fail("broken"); });
+    expect_away_until([&] { server_->output = sound; });
+  }
+
+  rig::ShapedLink cut_{board_, {.loss = 1}};
+  std::optional<rig::TestServer> other_;
+};
+
+TEST_F(Samples, KeepARobotFromBrokenServersAndShowTheirMend) {
+  split({.model = 300ms});
+  expect_away_while_broken();
+}
+
+TEST_F(Samples, GoOnThoughTheRobotHasANewGoalImage) {
+  split({.model = 300ms});
+  const std::string goal(50'000, 'g');
+  board_.after(20s, [&] { robots_[0].pilot().set_instruction(board_.now(), "go on", goal); });
+  expect_away_while_broken();
+  EXPECT_TRUE(server_->last_seen.goal() == goal);
+}
+
+TEST_F(Samples, PassAQueueThatIsShorterThanAFrame) {
+  radio_.shape = {.mbit_s = 50, .queue = 50};
+  split({.frame_bytes = 150'000, .model = 100ms});
+  expect_away_while_broken();
+}
+
+TEST_F(Samples, LeaveRoomForFramesOnASlowLink) {
+  radio_.shape = {.mbit_s = 5};
+  split({.frame_bytes = 80'000, .model = 100ms});
+  expect_away_while_broken();
+}
+
+// The server takes the spell for a queue and cuts its slots. Only a load could raise them again.
+TEST_F(Samples, DISABLED_BringARobotBackToAServerThatASlowSpellNarrowed) {
+  radio_.shape = {.mbit_s = 5};
+  split({.frame_bytes = 80'000, .model = 100ms});
+  const Duration usual = std::exchange(server_->latency, 900ms);
+  expect_away_until([&] { server_->latency = usual; });
 }
 
 TEST_F(Paths, BrokenServersThatAllRelaysHearMoveNobody) {
