@@ -147,6 +147,8 @@ The table gives the share of fresh ticks, in per cent, in the second second afte
 | with the dropping | 98 | 99 | 41 | 85 | 73 |
 | as built: it lets go under 40%, and late frames say nothing of the air | 98 | 100 | 69 | 100 | 83 |
 
+Frames count as late only for 600 ms after the relay was over 92% busy. Counting them so for as long as it shed [hid a jammed radio](bugs/shedding-relay-misses-a-jam.md).
+
 The first fleet also has 31% of its ticks fresh during the fault, where it had none. Dropping after 100 ms was worse than after 300.
 
 The throttle and the cut in turns are now one number. On 100 robots, over six seeds, in metres:

@@ -42,6 +42,24 @@ TEST(Overload, AFleetDrivesAgainWhenItsHoldIsLifted) {
   EXPECT_GT(metres, 150);
 }
 
+// One that puts all delay down to itself leaves the cell jammed, and drives about 2 m, not 35.
+TEST(Overload, ARelayThatShedsStillNoticesAJammedRadio) {
+  double metres = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    metres += Simulated(fmt::format(R"(
+      seed = {}
+      duration_s = 20
+      limits.expire_after_ms = 1500
+      relays = {{count = 1, cpu_factor = 80}}
+      robots = {{count = 40, frame_kb = 100}}
+      servers = {{count = 40}}
+      radios = [{{cells = 1, mbit_s = [26], busy = 0.6}}])",
+                                    seed))
+                  .report.metres;
+  }
+  EXPECT_GT(metres, 12);
+}
+
 // From second 4 until second 12. The share is the mean of three seeds.
 double fresh_share_with_slow_relay(int factor, int second) {
   double sum = 0;

@@ -93,6 +93,7 @@ Duration Overload::round_trip(Instant now, Duration stated, Duration known) cons
   return std::min(stated, known + kRoundTripRise);
 }
 
-bool Overload::is_late(Instant now) const { return sheds() || overloaded_ > now - kQueueLasts; }
+// Not for as long as it sheds: that can last for good, and a jammed radio would go unnoticed.
+bool Overload::is_late(Instant now) const { return overloaded_ > now - kQueueLasts; }
 
 }  // namespace leash::relay
