@@ -12,6 +12,7 @@ Area: logs. Status: fixed.
 | `leash log clips` said nothing of a collision whose robots had exited. | It read only whole clips. | It names marks that have none, and a clip that has come in part. |
 | `leash log at` left out the bumper's mark, 20 ms after the time that was asked. | Events were forgotten when the next plan started. | Marks are listed by their distance in time. The pose and odometry are given too. |
 | Commands on `*` exited with 2. | A folder had a clip, but no segment yet. | That counts as a folder that awaits its records. |
+| They still did if that was the archive's only folder. | A log had to have a segment. | Its clips are read, and a note says that no records have come. |
 | The manual's command for a training table lost half of its rows, and doubled the rest. | A robot's folder and its archive both had each tick, which looked like a clock that was set back. | The example and `--replay` count each frame once. |
 | `--replay` passed over a damaged clip in silence. | It dropped the reader's findings. | Its summary names the damage. |
 

@@ -57,6 +57,7 @@ Result<> save(const fs::path& path, const std::string& bytes) {
 
 // A window with no end asks only for what there is, so this changes no exit status.
 Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) {
+  if (TRY(log::list_segments(disk)).empty()) out << "Note: no records are here yet, only clips\n";
   if (window.to != WallTime::max()) return {};
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
   if (!boots.empty() && boots.back().segments.back().sequel == log::Sequel::kElsewhere) {
@@ -151,7 +152,8 @@ Result<> save_image(io::Disk& disk, WallTime time, const std::vector<log::Moment
 Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
   const WallTime now = io::system_clock().wall();
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
-  const WallTime time = TRY(log::parse_time(arguments.time, end_of(boots)));
+  const WallTime last_day = TRY(last_day_of(disk, boots));
+  const WallTime time = TRY(log::parse_time(arguments.time, last_day));
   std::vector<log::Moment> moments = TRY(log::find_moments(disk, boots, time, now));
 
   // A boot's last ticks may never have run, so they show nothing about the clock.

@@ -14,6 +14,11 @@ namespace leash::cli {
 Result<std::unique_ptr<io::Disk>> open_log(const std::filesystem::path& folder) {
   std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
   if (!TRY(log::list_segments(*disk)).empty()) return disk;
+  // An archive may get a robot's clip before its first segment.
+  if (awaits_first_segment(folder)) {
+    if (!TRY(log::list_clips(*disk)).empty()) return disk;
+    if (TRY(disk->size_of(log::kIncomingClip))) return disk;
+  }
   return fail(
       "{} holds no .leashlog file; name a robot's [log] folder, or its folder in an archive",
       folder.string());
@@ -43,13 +48,20 @@ std::vector<std::filesystem::path> logs_among(std::vector<std::filesystem::path>
   return folders;
 }
 
+Result<WallTime> last_day_of(io::Disk& disk, std::span<const log::BootIndex> boots) {
+  if (!boots.empty()) return end_of(boots);
+  const std::vector<log::ClipFile> clips = TRY(log::list_clips(disk));
+  return clips.empty() ? WallTime() : clips.back().made;
+}
+
 Result<log::Window> read_window(std::span<const std::filesystem::path> folders,
                                 const std::string& from, const std::string& to) {
   WallTime last_day;
   for (const auto& folder : folders) {
     const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
     if (from.empty() && to.empty()) continue;
-    last_day = std::max(last_day, end_of(TRY(log::index_boots(*disk))));
+    const std::vector<log::BootIndex> boots = TRY(log::index_boots(*disk));
+    last_day = std::max(last_day, TRY(last_day_of(*disk, boots)));
   }
   log::Window window;
   if (!from.empty()) window.from = TRY(log::parse_time(from, last_day));

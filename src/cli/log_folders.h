@@ -21,6 +21,8 @@ bool awaits_first_segment(const std::filesystem::path& folder);
 // Without those two kinds, unless nothing else is named.
 std::vector<std::filesystem::path> logs_among(std::vector<std::filesystem::path> folders);
 
+// A time on the day of its last record, or else of its last clip.
+Result<WallTime> last_day_of(io::Disk& disk, std::span<const log::BootIndex> boots);
 // Either may be empty. A time with no date is on the last day of any of the logs.
 Result<log::Window> read_window(std::span<const std::filesystem::path> folders,
                                 const std::string& from, const std::string& to);

@@ -144,6 +144,25 @@ def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archiv
     assert site.leash("log", "export", *both, "--track", "track.csv").returncode != 2
 
 
+def test_a_folder_that_holds_only_a_clip_is_read(site):
+    robot = site.robot("", FACING, log="keep_days = 1")
+    robot.do("robot.mark('early')")
+    assert wait_for(lambda: re.search("(?s)early.*frames from", clips(site, robot.log)), 30)
+    robot.exit()
+    (alone := site.folder / "alone").mkdir()
+    assert site.leash("log", "clips", alone).returncode == 2
+    (alone / "clip.part").write_bytes(bytes(5000))
+    assert "5 kB" in clips(site, alone)
+    for clip in robot.log.glob("*.leashclip"):
+        clip.rename(alone / clip.name)
+    assert "marked: early" in clips(site, alone)
+    assert site.leash("log", "export", alone, "--frames", "frames").returncode == 0
+    assert frames_in(site.folder / "frames")
+    assert "only clips" in site.leash("log", "show", alone).stdout
+    told = site.leash("log", "at", alone, "12:00")
+    assert told.returncode == 3 and "1970" not in told.stdout
+
+
 def test_the_briefest_press_of_a_parked_robots_stop_keeps_a_clip_and_a_hold_none(site, archive):
     robot = site.robot("", FACING, log="keep_days = 1")
     assert wait_for(lambda: robot.do("frames") > 15, 20)
