@@ -6,10 +6,10 @@
 namespace leash::jpeg {
 namespace {
 
-// An eighth of its bytes differ from the same colour's, a few pixels before.
-bool row_has_detail(std::string_view row) {
+// Over `least` of its bytes differ from the same colour's, a few pixels before.
+bool row_has_detail(std::string_view row, std::size_t least) {
   constexpr std::size_t kApart = 12;  // Whole pixels, in any format.
-  std::size_t wanted = row.size() / 8 + 1;
+  std::size_t wanted = least + 1;
   for (std::size_t i = kApart; i < row.size() && wanted > 0; ++i) {
     wanted -= row[i] != row[i - kApart] ? 1 : 0;
   }
@@ -25,24 +25,27 @@ RowPrint::RowPrint(const Raw& raw) {
         std::string_view(raw.bytes).substr(bytes * (i * (raw.height - 1) / (kRows - 1)), bytes);
     const std::size_t digest = std::hash<std::string_view>()(row);
     digest_ = 31 * digest_ + digest;
-    rows_.set(i, row, digest);
+    if (row_has_detail(row, bytes / 8)) rows_.set(i, digest);
+    if (row_has_detail(row, 0)) faint_rows_.set(i, digest);
     const std::string_view quarter = row.substr(bytes / 4 * (i % 4), bytes / 4);
-    quarters_.set(i, quarter, std::hash<std::string_view>()(quarter));
+    if (row_has_detail(quarter, quarter.size() / 8)) {
+      quarters_.set(i, std::hash<std::string_view>()(quarter));
+    }
   }
 }
 
 bool RowPrint::resembles(const RowPrint& other) const {
   // A few quarters may be only a logo on a dark picture.
   return digest_ == other.digest_ || rows_.half_are_in(other.rows_, 1) ||
-         quarters_.half_are_in(other.quarters_, kRows / 4);
+         quarters_.half_are_in(other.quarters_, kRows / 4) ||
+         faint_rows_.shared_with(other.faint_rows_) >= kRows * 3 / 4;
 }
 
 int RowPrint::rows_shared_with(const RowPrint& other) const {
   return rows_.shared_with(other.rows_);
 }
 
-void RowPrint::Runs::set(int row, std::string_view bytes, std::size_t digest) {
-  if (!row_has_detail(bytes)) return;
+void RowPrint::Runs::set(int row, std::size_t digest) {
   digests[row] = static_cast<std::uint32_t>(digest) | 1;
   ++detailed;
 }

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <cstdint>
-#include <string_view>
 
 #include "jpeg/raw.h"
 
@@ -14,7 +13,8 @@ class RowPrint {
  public:
   explicit RowPrint(const Raw& raw);
 
-  // All its rows are the same, or half of those with detail, or half of their quarters.
+  // All its rows are the same, or half of those with detail, or half of their quarters. Or three
+  // in four are, with any speck in each.
   [[nodiscard]] bool resembles(const RowPrint& other) const;
   // Those with detail.
   [[nodiscard]] int rows_shared_with(const RowPrint& other) const;
@@ -23,7 +23,7 @@ class RowPrint {
   static constexpr int kRows = 64;
 
   struct Runs {
-    void set(int row, std::string_view bytes, std::size_t digest);
+    void set(int row, std::size_t digest);
     [[nodiscard]] int shared_with(const Runs& other) const;
     [[nodiscard]] bool half_are_in(const Runs& other, int least_detailed) const;
 
@@ -34,6 +34,7 @@ class RowPrint {
   std::size_t digest_ = 0;
   Runs rows_;      // Evenly spread.
   Runs quarters_;  // One of each row, in turn. Whatever is drawn down one side changes every row.
+  Runs faint_rows_;
 };
 
 }  // namespace leash::jpeg

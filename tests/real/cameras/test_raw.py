@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from rig import NUMBERED, Kserve, now, steady, wait_for
+from rig import NUMBERED, Kserve, now, slow, steady, wait_for
 
 # Its quarters are red, green, blue and grey.
 SCENE = """
@@ -115,3 +115,25 @@ def test_quality_falls_to_its_bound_while_the_radio_is_short_and_then_rises(site
     other.exit()
     assert wait_for(lambda: quality_is(77), 30)
     robot.drives()
+
+
+DARK = """
+import numpy as np
+frozen = False
+def camera(captured):
+    global picture
+    if not frozen:
+        picture = np.uint8(np.random.random((240, 320)) < 0.03) * 3
+    picture[:12, :80] = np.random.randint(0, 256, (12, 80))  # The clock.
+    robot.add_frame(captured, picture, [x, y, yaw, v, w, number], format="mono8")
+"""
+
+
+def test_a_stuck_picture_drives_nobody_even_if_nearly_black_under_a_clock(site):
+    site.server(Kserve(slow(0.05, steady(0.5))).url, slots=2)
+    robot = site.robot(setup=DARK, top='camera = "sensor"').drives()
+    robot.do("frozen = True")
+    time.sleep(3)
+    start = now()
+    assert wait_for(lambda: len(robot.ticks(start)) > 150, 30)
+    assert robot.metres(start) == 0
