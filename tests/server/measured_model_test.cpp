@@ -275,6 +275,7 @@ TEST(SlotLimit, AQuotaIsNoBatcherUnderAFewSteadyRobots) {
     for (const auto& [ended, began] : starts_by_end) {
       limit.add({Instant(ended), ended - began, 1, 6});
       ASSERT_FALSE(limit.merges()) << seed;
+      ASSERT_GE(limit.slots(), 8) << seed;  // Each robot has up to two calls under way.
     }
   }
 }
