@@ -168,7 +168,8 @@ The 350 ms fleet on the slowest relay gained nothing. Its handshakes last until 
 A real relay that shares its core with 7 busy loops gained nothing, and may have lost a little: 101 to 219 of 400 robots were on a plan, against 154 to 234 before, on a very busy machine.
 Its load reads anything from 10 to 100% from one report to the next. Two mends showed no gain beyond that noise, and were dropped: counting the time for which work waited
 for the core (124 to 245), and also believing spare time only gradually (103 to 215). With one thread of load at ordinary priority, several runs of those two fell to under 50. Their calls also ran long, so the load was
-probably starved, but that was not shown.
+probably starved, but that was not shown. Twelve later pairs of runs gave a mean of 196 robots with one pressure, against 221 before. That loss of 11% has a standard error of 6%.
+Never letting go of all pressure gave 233, 186 and 159, so it is no clear mend.
 
 ## Fewer messages
 
@@ -214,3 +215,6 @@ Three runs of each in turn, on EPYC cores, with no real-time priority:
 | now | 56, 60, 63 | 3, 5, 4 | 98.5, 98.6, 98.6 |
 
 So on a short pool there is no gain at 2,500, and the tail is worse. Both releases throttle there, so their shares of the core say little.
+
+No single walk explains that tail. In one run of 2,500 robots on the busy Xeon, with a p99 of 9 ms, planning the turns took 1.6 ms of processor time (at most 2.6), 17 times a second.
+The three sweeps took 1.3, 0.6 and 0.2 ms (at most 2.2), 10 times a second each. Together they are 5% of a core.

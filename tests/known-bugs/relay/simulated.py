@@ -9,11 +9,11 @@ from rig import LEASH
 from script import finish
 
 
-def reports(scenario, seeds):
+def reports(scenario, seeds, relays=1):
     for seed in seeds:
         with tempfile.TemporaryDirectory(prefix="leash-relay-") as folder:
             file, out = Path(folder, "fleet.toml"), Path(folder, "out")
-            file.write_text(f"seed = {seed}\nrelays.count = 1\n{scenario}")
+            file.write_text(f"seed = {seed}\nrelays.count = {relays}\n{scenario}")
             subprocess.run([LEASH, "sim", file, "--out", out], check=True,
                            stdout=subprocess.DEVNULL)
             yield json.loads((out / "report.json").read_text())
