@@ -1,17 +1,14 @@
-"""The rows of bench/pacing.py: the runs that each needs, its figures, and their targets.
-
-A figure that needs a peer is nan until bench/peers/compare.py has measured that peer.
-"""
+"""The rows of bench/pacing.py: the runs that each needs, its figures, and their targets."""
 
 import csv
 import math
 from collections.abc import Callable
-from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
 
+from figures import having, read
 from runs import ROOT, varied
 
 Report = Any
@@ -51,14 +48,9 @@ def busy_slots(run: Report) -> float:
     return float(run["pool_busy"] * run["scenario"]["slots"])
 
 
-def peer_runs(workload: str) -> dict[str, dict[str, str]]:
-    """Each peer's latest run."""
-    rows = csv.DictReader((ROOT / "bench/results/peers.csv").read_text().splitlines())
-    return {row["peer"]: row for row in rows if row["workload"] == workload}
-
-
 def against_peer(run: Report, workload: str, peer: str, least: float) -> Figure:
-    theirs = float(peer_runs(workload)[peer]["metres_per_server_s"])
+    theirs = fmean([real["metres_per_server_s"]
+                    for real in having(read(), case=workload, variant=peer)] or [math.nan])
     return Figure(f"metres against {peer}", run["metres_per_server_s"] / theirs, least)
 
 
@@ -144,16 +136,6 @@ def small_fleet(robots: int, servers: int, **limits: float) -> str:
     return varied("empty", robots={"count": robots}, servers={"count": servers}, limits=limits)
 
 
-def oversized(run: Report) -> list[Figure]:
-    """HAProxy drives as far if it is within 1%. If it never does, its furthest run counts."""
-    rates = [row for peer, row in peer_runs("oversized").items() if peer.startswith("haproxy")]
-    enough = min(run["metres"], max((float(row["metres"]) for row in rates), default=0)) * 0.99
-    busy = min((float(row["pool_busy"]) for row in rates if float(row["metres"]) >= enough),
-               default=math.nan)
-    return [Figure("metres", run["metres"]), Figure("busy slots", busy_slots(run)),
-            Figure("server time against haproxy", run["pool_busy"] / busy, most=1.2)]
-
-
 def seconds_to_recover(run: Report, unharmed: Report, from_s: int) -> int:
     """The fleet has recovered once no 3 s fall short of 90% of what it drives without the fault."""
     struck(run)
@@ -213,12 +195,6 @@ def in_vain(run: Report) -> Figure:
 def batch(run: Report) -> list[Figure]:
     return [Figure("metres_per_server_s", run["metres_per_server_s"], least=13.5),
             Figure("wait_max_s", run["wait_max_s"], most=16), in_vain(run)]
-
-
-def batching_against_peers(cost: float, haproxy: float, turns: float,
-                           run: Report) -> list[Figure]:
-    return [against_peer(run, f"batching-{cost}", "haproxy", haproxy),
-            against_peer(run, f"batching-{cost}", "turns", turns)]
 
 
 def batches_allowed(name: str) -> Row:
@@ -289,7 +265,7 @@ ROWS: dict[str, Row] = {
     "expiry-1000": alone(varied("empty", limits={"expire_after_ms": 1000}),
                          metres_per_server_s=1.5, jolts_per_m=0.7),
     "ample": alone(varied("ample"), jolts_per_m=0.15, metres=None, pool_busy=None),
-    "oversized": Row([varied("oversized")], oversized),
+    "oversized": alone(varied("oversized"), metres=None, pool_busy=None),
     "outage-long-trips": outage("empty", robots={"trip_m": [150, 200]}),
     "outage-dwelling": outage("empty", robots={"trip_m": [5, 25], "dwell_s": [10, 40]}),
     "outage-busy-pool": outage("long-expiry"),
@@ -308,9 +284,9 @@ ROWS: dict[str, Row] = {
        for name in ("slow-servers", "wrong-servers")},
 
     "batch": Row([varied("batching")], batch),
-    **{f"batch-peers-{cost}": Row([varied("batching", servers={"batch_cost": cost})],
-                                  partial(batching_against_peers, cost, haproxy, turns))
-       for cost, haproxy, turns in ((0.13, 1.1, 0.77), (0.26, 1.4, 0.72), (0.47, 1.5, 0.74))},
+    **{f"batch-cost-{cost}": alone(varied("batching", servers={"batch_cost": cost}),
+                                   metres_per_server_s=None, wait_max_s=None)
+       for cost in (0.26, 0.47)},
     "batch-40-servers": alone(varied("batching", servers={"count": 40}), fresh_share=0.95),
     "batch-31-servers": alone(varied("batching", servers={"count": 31}), fresh_share=0.89),
     "batch-27-servers": alone(varied("batching", servers={"count": 27}), fresh_share=None),

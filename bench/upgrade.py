@@ -1,17 +1,21 @@
 #!/usr/bin/env python3
 """Upgrades a running site on loopback, one node at a time, in a drawn order.
 
-    bench/upgrade.py OLD_BUILD build --seed 1
+    bench/upgrade.py OLD_BUILD build --seed 1 --roles robot,relay,server,archive --back
 
 Each build folder needs the targets `leash` and `leash_shared`. There are more relays than a server
-links to, so that nodes which choose relays differently can miss each other. The exit status is 1 if
-a robot stood for 2 s without being restarted, or the upgraded site did not end up on one relay.
+links to, so that nodes which choose relays differently can miss each other. Configs change only as
+the changelog's checklist says.
+
+The exit status is 1 if a node ended by itself, a robot stood for 2 s without being restarted, the
+site did not end up well and on one relay, or a log lost a record or broke a promise.
 """
 
 import argparse
 import contextlib
 import itertools
 import json
+import os
 import random
 import re
 import shutil
@@ -19,6 +23,7 @@ import socket
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 RELAYS, SERVERS, ROBOTS = 6, 4, 8
@@ -26,10 +31,15 @@ STEP_S = 4
 SETTLE_S = 20
 
 
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+def free_ports() -> Iterator[int]:
+    low, high = map(int, os.environ.get("PORTS", "20000-32000").split("-"))
+    for port in random.SystemRandom().sample(range(low, high), high - low):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        yield port
 
 
 class Site:
@@ -38,31 +48,46 @@ class Site:
         self.folder, self.stack = folder, stack
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.lives: list[Path] = []  # What each of the robots' processes printed.
-        self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(RELAYS)]
+        self.faults: list[str] = []
+        ports = free_ports()
+        self.addresses = [f"127.0.0.1:{next(ports)}" for _ in range(RELAYS)]
         self.run(old / "leash", "keys", "init", "keyring.toml")
         self.robots = {build: self.compile_robot(build) for build in (old, new)}
-        seeds = f"relays = {self.addresses[:3]}\n"
+        seeds, archive = f"relays = {self.addresses[:3]}\n", f"127.0.0.1:{next(ports)}"
         self.configs = {f"relay-{i}": f'{seeds}name = "relay-{i}"\naddress = "{address}"\n'
                                       f'listen = "{address}"\nkeyring = "keyring.toml"\n'
                         for i, address in enumerate(self.addresses)}
+        self.configs["archive"] = (f'folder = "archive"\nkeyring = "keyring.toml"\n'
+                                   f'listen = "{archive}"\n')
         for name in (f"server-{i}" for i in range(SERVERS)):
-            port = free_port()
+            port = next(ports)
             self.spawn(f"model-{name}", old, old / "leash", "fake-model", "openpi", "--port",
                        str(port), "--set", "median_ms=100")
-            self.configs[name] = (f'{seeds}key = "{name}.key"\nslots = 4\nhttp = "127.0.0.1:0"\n'
+            self.configs[name] = (f'{seeds}key = "{name}.key"\nslots = 4\n'
                                   f'model.url = "ws://127.0.0.1:{port}"\n'
                                   'model.instruction.warm_up = "drive to x=1 y=0"\n')
         for name in (f"robot-{i}" for i in range(ROBOTS)):
-            self.configs[name] = (f'{seeds}key = "{name}.key"\n'
-                                  f'log = {{folder = "{name}", keep_days = 1}}\n')
-        for name, config in self.configs.items():
-            (folder / f"{name}.toml").write_text(config)
-            if (role := name.partition("-")[0]) != "relay":
-                self.run(old / "leash", "keys", "issue", "keyring.toml", name, "--role", role)
+            self.configs[name] = (f'{seeds}key = "{name}.key"\nrequire_real_time = false\n'
+                                  f'[log]\nfolder = "{name}"\nkeep_days = 1\n'
+                                  f'archive = "{archive}"\n')
+        pretend = 'hardware = "pretend"\n'
+        self.checklist = {"robot": pretend, "archive": pretend + seeds}
+        for name in self.configs:
+            if role_of(name) in ("robot", "server"):
+                self.run(old / "leash", "keys", "issue", "keyring.toml", name, "--role",
+                         role_of(name))
             self.start(name, old)
 
     def run(self, *command: str | Path) -> None:
         subprocess.run(command, cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+
+    def ask(self, build: Path, *words: str) -> str:
+        done = subprocess.run([build / "leash", *words], cwd=self.folder, capture_output=True,
+                              text=True, check=False)
+        if done.returncode != 0:
+            self.faults.append(f"{' '.join(words[:3])} exited with {done.returncode}: "
+                               f"{done.stdout[:1500]}{done.stderr}")
+        return done.stdout
 
     def compile_robot(self, build: Path) -> Path:
         """The example of the checkout that the build was made from."""
@@ -82,24 +107,55 @@ class Site:
         self.stack.callback(process.terminate)
         return output
 
-    def start(self, name: str, build: Path) -> None:
+    def stop(self, name: str) -> None:
         if running := self.processes.get(name):
+            if running.poll() is not None:
+                self.faults.append(f"{name} ended by itself, with {running.returncode}")
             running.terminate()
             running.wait()
-        role = name.partition("-")[0]
+
+    def start(self, name: str, build: Path) -> None:
+        self.stop(name)
+        role = role_of(name)
+        steps = self.checklist.get(role, "") if build == self.new else ""
+        (self.folder / f"{name}.toml").write_text(steps + self.configs[name])
         if role == "robot":
-            if build == self.new:  # The changelog's step for pretend hardware.
-                (self.folder / f"{name}.toml").write_text(
-                    'hardware = "pretend"\n' + self.configs[name])
             command = [str(self.robots[build]), f"{name}.toml", "900", "0"]
             self.lives.append(self.spawn(name, build, *command))
         else:
             self.spawn(name, build, build / "leash", role, f"{name}.toml")
 
+    def move_to(self, build: Path, order: list[str]) -> None:
+        for name in order:
+            self.start(name, build)
+            time.sleep(STEP_S)
+        time.sleep(SETTLE_S)
+        status = json.loads(self.ask(build, "status", "--json", *self.addresses))
+        robots = [relay["robots"] for relay in status["relays"]]
+        if max(robots) < ROBOTS:
+            self.faults.append(f"on {build}, the relays ended up with {robots} robots")
+
+    def end_and_judge(self) -> None:
+        robots = [name for name in self.configs if role_of(name) == "robot"]
+        for name in reversed(self.configs):  # Robots go before their servers and their archive.
+            self.stop(name)
+        stands = [longest_stand_s(life) for life in self.lives]
+        print(f"longest stands, s: {stands}")
+        if max(stands) >= 2:
+            self.faults.append("a robot stood")
+        for name in robots:
+            self.ask(self.new, "log", "verify", name)
+            self.ask(self.new, "log", "verify", f"archive/{name}")
+        self.ask(self.new, "audit", *robots)
+
+
+def role_of(name: str) -> str:
+    return name.partition("-")[0]
+
 
 def longest_stand_s(output: Path) -> int:
     """From its first motion on. A robot prints its speed once a second."""
-    speeds = [float(speed) for speed in re.findall(r"at (\S+) m/s", output.read_text())]
+    speeds = [float(speed) for speed in re.findall(r"to go, at (\S+) m/s", output.read_text())]
     if not speeds:
         raise SystemExit(f"a robot never ran: {output.read_text()}")
     since = list(itertools.dropwhile(lambda speed: speed == 0, speeds))
@@ -113,7 +169,8 @@ def main() -> int:
     parser.add_argument("old", type=lambda path: Path(path).resolve())
     parser.add_argument("new", type=lambda path: Path(path).resolve())
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--roles", help="whole roles in this order, such as robot,relay,server")
+    parser.add_argument("--roles", help="whole roles in this order: all four, with commas")
+    parser.add_argument("--back", action="store_true", help="then roll back, in the same order")
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         with contextlib.ExitStack() as stack:
@@ -121,22 +178,16 @@ def main() -> int:
             order = random.Random(flags.seed).sample(list(site.configs), len(site.configs))
             if flags.roles:
                 roles: str = flags.roles
-                order.sort(key=lambda name: roles.index(name.partition("-")[0]))
+                order.sort(key=lambda name: roles.index(role_of(name)))
+            print(*order, flush=True)
             time.sleep(SETTLE_S)
-            for name in order:
-                site.start(name, flags.new)
-                time.sleep(STEP_S)
-            time.sleep(SETTLE_S)
-            status = subprocess.run([flags.new / "leash", "status", "--json", *site.addresses],
-                                    capture_output=True, text=True, check=False).stdout
-            for robot in range(ROBOTS):  # Before their servers go.
-                site.processes[f"robot-{robot}"].terminate()
-        robots = [relay["robots"] for relay in json.loads(status)["relays"]]
-        stands = [longest_stand_s(life) for life in site.lives]
-        if max(stands) >= 2:
-            print("Kept in", shutil.copytree(folder, f"{folder}-kept"))
-    print(*order, f"\nlongest stands, s: {stands}\nrobots at each relay: {robots}")
-    return int(max(stands) >= 2 or max(robots) < ROBOTS)
+            site.move_to(flags.new, order)
+            if flags.back:
+                site.move_to(flags.old, order)
+            site.end_and_judge()
+        if site.faults:
+            print(*site.faults, f"Kept in {shutil.copytree(folder, f'{folder}-kept')}", sep="\n")
+    return int(bool(site.faults))
 
 
 if __name__ == "__main__":

@@ -33,9 +33,16 @@ function(leash_generated_sources name)
   target_sources(leash_${name} PRIVATE ${ARGN})
 endfunction()
 
-# leash_library(NAME DEPS...) makes the library leash_NAME from this folder's .cpp and .proto files.
+# leash_library(NAME DEPS...) makes the library leash_NAME from this folder's .cpp and .proto files,
+# and the .cpp files of each subfolder that has no CMakeLists.txt of its own.
 function(leash_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB lists */CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    file(GLOB_RECURSE theirs "${folder}/*")
+    list(REMOVE_ITEM sources ${theirs})
+  endforeach()
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   set(generated "${PROJECT_BINARY_DIR}/generated")
   file(MAKE_DIRECTORY "${generated}")

@@ -1,5 +1,7 @@
 # What a lying robot can take
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 A robot's weight is in its key, so it cannot claim another. But pacing reads its wait, credit, speed
 and camera from its heartbeats, because those must survive a failover. The guess was that credit,
 which the relay counts itself, would keep a liar to its share. It did not: a deadline outranks

@@ -1,5 +1,7 @@
 # The archive
 
+Area: logs. Status: current.
+
 ## The problem
 
 A robot writes 25 to 40 MB a day and halts when its disk is full, so something must delete records.

@@ -1,5 +1,7 @@
 # The audit states rules, and reads one robot at a time
 
+Area: lab. Status: current.
+
 ## The problem
 
 A checker that calls the guard's code agrees with the guard's bugs. One that compares only labels

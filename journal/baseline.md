@@ -1,5 +1,7 @@
 # The baseline
 
+Area: figures. Status: history.
+
 The tag `baseline` is commit d2d54f3. It is the first that ran the whole fleet as real processes, kept
 the promises through a killed and a paused relay, and had its audit, tests and commands. It paces
 evenly: every robot that wants to move gets frames at one period, and a frame with no free slot is

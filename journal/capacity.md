@@ -1,5 +1,7 @@
 # Sizing a pool by simulating a sample
 
+Area: lab. Status: current.
+
 ## The problem
 
 A user wants to know how far a pool drives and how many servers a `fresh_share` needs, within 10% of a

@@ -1,5 +1,7 @@
 # Cells
 
+Area: relay. Status: current.
+
 ## The problem
 
 Release 0.2.0 spread every fleet over all its relays, and had them share prices and loads so as to act

@@ -1,5 +1,7 @@
 # How long each command takes
 
+Area: figures. Status: current.
+
 Each was timed on a small and a large input, to find any that grows faster than its input or does needless work.
 Times are from three cores of a busy AMD EPYC virtual machine, with the files in the page cache. Most are single
 runs, which vary by a third.

@@ -1,5 +1,7 @@
 # Counting turns, in place of a price
 
+Area: pacing. Status: current.
+
 ## The problem
 
 Release 0.2.0 set a price on a slot-second, and steered it by about 14 feedback loops. On 120 drawn

@@ -1,5 +1,7 @@
 # The eased stop
 
+Area: guard. Status: current.
+
 ## The problem
 
 At the default expiry most gaps between leases last a tick or two, and each began with the full brake.

@@ -1,5 +1,7 @@
 # The robot grants the epochs
 
+Area: relay. Status: current.
+
 ## The problem
 
 A relay that was paused or cut off wakes up and goes on sending plans beside its replacement. The

@@ -1,5 +1,7 @@
 # Failover and overload
 
+Area: relay. Status: current, but its answer to overload is replaced by [overload.md](overload.md).
+
 ## The problem
 
 At expiry 500 a lease lasts 120 ms and an answer takes 350. A robot that starts afresh at another

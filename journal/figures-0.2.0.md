@@ -1,5 +1,7 @@
 # The figures of 0.2.0
 
+Area: figures. Status: history.
+
 These stood in the manual of that release, and came from nine commits.
 [docs/performance.md](../docs/performance.md) has the present ones.
 

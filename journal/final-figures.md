@@ -1,5 +1,7 @@
 # The final figures
 
+Area: figures. Status: history.
+
 The sections up to "With value and price" are of the first release. That one and the next have the runs behind
 [the figures of 0.2.0](figures-0.2.0.md), and the last is of 0.3.0.
 

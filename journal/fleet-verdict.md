@@ -1,6 +1,6 @@
 # One verdict, from relays that remember
 
-Area: status. Status: current, but the rule for a slow camera is replaced by green-needs-evidence.md.
+Area: status. Status: current, but the rule for a slow camera is replaced by [green-needs-evidence.md](green-needs-evidence.md).
 
 ## The problem
 

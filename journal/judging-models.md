@@ -1,6 +1,6 @@
 # Judging a model before it has the fleet
 
-Area: operating. Status: current.
+Area: status. Status: current.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The physics reads stamped commands from shared memory
 
+Area: lab. Status: current.
+
 ## The problem
 
 The physics is the witness of what reached the motors, so it must live outside the robots'

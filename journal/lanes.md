@@ -1,5 +1,7 @@
 # Cadence and lanes
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 ## The problem
 
 A 300 ms server joins leases from every third frame, a 350 ms one from every second, and a 430 ms one

@@ -1,5 +1,7 @@
 # Lending slots
 
+Area: pacing. Status: current, but spreading robots by hash is replaced by [cells.md](cells.md).
+
 ## The problem
 
 Robots are spread over relays by hash, and demand moves. Capacity has to follow it with no master,

@@ -1,5 +1,7 @@
 # What a log cannot see of itself
 
+Area: logs. Status: current, but the reader's guesses are replaced by [log-verdicts.md](log-verdicts.md).
+
 The log was right about every byte that it held. Its faults were all about what it did not hold.
 
 | fault | the rule that was wrong | now |

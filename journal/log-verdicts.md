@@ -32,7 +32,7 @@ about and lies outside them is not known, with no reason needed. A loss needs pr
 | Count a running robot's lock as proof that it stands | Left. It is true, but the same bytes would then give two statuses. `at` says it in words, and exits with 3 until the next record. |
 
 Wall clocks still order boots that do not name each other, and date a manifest's lines. Those times are bytes too. Where only they make a gap pass
-for pruning, `verify` says "not known". What formats before 2 lack is made up for in `log/old_formats.cpp` alone.
+for pruning, `verify` says "not known". What formats before 2 lack is made up for in `log/read/old_formats.cpp` alone.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # Letting the server find out what its model can do
 
+Area: models. Status: current.
+
 A server must know how many calls its model runs at once, which batch sizes it answers rightly, and how long each takes.
 0.2.0 surveyed the model out of service. Now the server learns from real calls. The survey's story is at the end.
 

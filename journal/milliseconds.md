@@ -1,6 +1,6 @@
 # Milliseconds on a real board
 
-Area: guard. Status: replaced by slack.md and blend-and-renewal.md.
+Area: guard. Status: replaced by [slack.md](slack.md) and [blend-and-renewal.md](blend-and-renewal.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Adapters: one connection for each slot, thrown away when in doubt
 
+Area: models. Status: current.
+
 openpi has no request id, deadline or cancel. A client that gives up on frame 10 and sends frame 11
 reads frame 10's answer, and Leash would label it as fresh. Closing the socket does not stop the work.
 

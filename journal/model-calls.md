@@ -1,5 +1,7 @@
 # Model calls: whose answer, which version, which row
 
+Area: models. Status: replaced by [model-identity.md](model-identity.md).
+
 Each trial here was a `leash run` against a small Python server of KServe v2, with 38bda4f beside it.
 
 ## Swapped replies

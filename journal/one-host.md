@@ -1,5 +1,7 @@
 # One host for the robot, and processors that take time
 
+Area: lab. Status: current.
+
 ## The problem
 
 The simulator had its own copy of the code that joins a robot's three threads, and the two had drifted

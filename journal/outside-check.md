@@ -1,5 +1,7 @@
 # Checking from outside
 
+Area: lab. Status: current.
+
 ## The problem
 
 The guard, the audit and the search were written from one reading of the design. A mistake in that
@@ -351,3 +353,59 @@ Of 4,000 new drawn fleets, 266 would have had a bound of over 2 s. Three of thos
 throughout: twice with calls of 2 to 5 s or more that could not be cancelled, and once with what seems a batch's trial, which
 has no deadline. None had an idle pool, which is what the longer bound had hidden, so it is gone. Drawn 19340078 and 20110107 now
 recover in 1.0 s, and mixed 19450080 loses no lease.
+
+## Keepers, stamped bases, slowed plans and sites
+
+A model that had written none of Leash added these rules, from the documents, the physics and the audit, which it also had to rule on. It read the guard only
+afterwards, to trace findings. So these rules share no code with the audit, but are less independent of it than the earlier ones.
+
+A keeper's commands do not show its wheels, and neither kind of base takes a command when it is sent.
+
+| option | why, or why not |
+| --- | --- |
+| model each base in the judge | That judges the model. It would pass firmware that ignored a deadline |
+| work the speed out from `to_goal_m` | It shows no turning, and nothing while a robot drives across its goal's bearing |
+| add columns to `motors.csv` | Other tools rely on its header |
+| export `wheels.csv` | Chosen. The physics already recorded each speed and arrival |
+
+`stalled` draws three groups on any base, with limits at the edge of what is legal, and about 100 stalls, freezes, cuts of power and stops in 20 s.
+`placed` draws sites. Thirty doctored records show that each new rule can fail.
+
+| finding | whose | outcome |
+| --- | --- | --- |
+| After 7 s of 60% loss, an ample fleet stayed under a fifth fresh for up to 14 s. 0.4.0 took 2 s | Leash's | [Mended](bugs/loss-taken-for-a-jam.md). `long-outages.toml` now runs in CI |
+| A stamped base's blend waited 8.1 ms, and past the expiry, in one fleet of 300 | Leash's | Mended in the guard |
+| A broken P5 that was none | the audit's | [Mended](bugs/audit-magnifies-rounding-on-a-curve.md) |
+| A keeper's stop of 257 ms was called late | the audit's | [Mended](bugs/audit-times-rest-by-the-next-row.md) |
+| A keeper discarded the first zero of a board that restarted in 20 ms, in stalled fleet 7508 | the lab's | The lab gave the new boot reports that the old one had read. Without those, the fleet passes |
+| A stall of 11.8 ms cost a tick, in a stop that a freeze of 38 ms had put behind, in stalled fleet 7074 | Leash's | [Open](bugs/stall-after-a-late-start-costs-a-tick.md) |
+| Ticks were unconfirmed after a clean exit, in stalled fleet 10108 | the judge's | A pause struck just as the run ended, and so had no record. The judge now takes that one from the scenario |
+| A stamped base has a lower top speed, and ends an ease a command sooner | the documents' | Both are now stated |
+| Four real fleets missed their bounds for recovery, beside other work. The p99 from capture to model was 82 to 130 ms | the machine's, it seems | On cores of its own `takeovers.toml` had 0.78 fresh, against 0.33 then, and so had 0.4.0 beside it |
+
+Wrong guesses in the judge:
+
+- A relay counts the steps that begin before the expiry once they are slowed, and not before.
+- A timeout base's brake may name a plan whose only command was lost, and that loss uses up the stop's spare time.
+- A boot begins at its tick 0, which is silent while the base still brakes. A drain before its first row was taken for skipped ticks.
+- A fault of `relays:steering` rightly strikes nobody while every relay is dead.
+- In real time, the last trip's plan can drive a new trip's first tick. The stop that follows is not for want of a plan.
+
+### Rulings on changed judges
+
+Each of these had been changed after a failing run.
+
+| change | ruling |
+| --- | --- |
+| The audit excused a frozen stamped write, since a real controller has a limiter | Undone. The lab's wheels did jump, so "kept" was false. The physics is frozen, so the limiter is a new key, `base_limiter`, and no figure moves. With it, a stop is timed at the wheels |
+| The search took the whole lag off a stamped row's deadline | Undone. It now calls the audit's `deadline_of` |
+| A stamped step's time runs to the lease's expiry, and not to the base's next look | Right: the robot cannot know when the base looks |
+| A brake may equal what a timeout base holds, if it undoes one lost rise | Right: a longer step would break P4 had the rise come. The 300 ms are still timed |
+| An eased stop has half a tick to spare | Right, as the promises state |
+| A keeper's round trip must be under 7.7 ms, and 6.7 in an eased stop | It narrows a stated assumption, of which the robot warns. `stalled` draws 7.6 and 6.6 ms, with stalls of up to 11.9 |
+| The search waits for calls under stacked slowdowns | Right: no product can free a slot whose call cannot be stopped. The bounds are the same |
+| The fake model spoils answers more where a group is faster than the fleet | Right: otherwise an answer that is marked bad is a legal one. No measured fleet has such a group |
+| A test of fault costs has an outage of 2 s, not 1 | It tests the accounts and no promise, but lost the case of a small cost. It now has both |
+| `relays:steering` leaves out a relay with one stray robot | Kept. `relays:steering:0` then strikes a full relay, which is harsher. Faults of all `relays` still cover the loss of every one |
+| A site with one slot pleads fully for a second at any distance | Right. The test follows a documented change, and still holds the old rule for a third slot |
+| A killed robot's clip was compared with the archive's only up to the words "cut short" | Too lax. The test now compares the bytes too |

@@ -1,5 +1,7 @@
 # Smaller packets, and roaming
 
+Area: networks. Status: current.
+
 Each case was run with real processes in two network namespaces, for 10 s with 24 kB frames.
 
 | case | 38bda4f | now |

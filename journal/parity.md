@@ -1,5 +1,7 @@
 # Parity against none
 
+Area: networks. Status: current.
+
 A 24 kB frame is 18 packets, and nothing late is worth resending. At 2% loss 30% of frames lose a
 packet. At expiry 500 a lost frame breaks the chain of leases, and the robot brakes.
 

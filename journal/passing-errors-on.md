@@ -1,5 +1,7 @@
 # Passing errors on
 
+Area: building. Status: current.
+
 Failures are values (`Result`), so a sequence of steps either checked each by hand, in two lines, or chained them with
 `and_then`. Three steps of that nest three lambdas deep, and the steps are hard to find among them.
 

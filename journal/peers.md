@@ -1,9 +1,11 @@
 # Making the peers as strong as they can be
 
+Area: figures. Status: current.
+
 A ratio against a badly tuned load balancer says nothing. `bench/peers` therefore runs the peers on
 Leash's own robot process, guard, log, physics, fake model and audit, and tunes them by search.
-`bench/results/sweep.csv` has the tuning runs and `bench/results/peers.csv` the comparison, which
-[was repeated for 0.3.0](#again-for-030). The rows of the earlier ones are in those files at 803864e.
+`bench/results/tuning.csv` has the tuning runs and `performance.csv` the comparison, which was repeated
+[for 0.3.0](#again-for-030) and [0.5.0](#again-for-050). Earlier rows are in `sweep.csv` and `peers.csv` at 803864e and 789b00b.
 
 ## What the peers are given
 
@@ -130,3 +132,28 @@ machine's cores then waited for their host, nearly every run collapsed, and most
 records were lost. Each peer instead ran in full at its earlier best or at two or three settings near it, and is
 credited with its best. `asked` did best at the edge of its range on all three workloads, so it may have a few
 percent more. The peers at 1 Hz were not run again on `uneven`.
+
+## Again, for 0.5.0
+
+The peers now cross the same token bucket as Leash, between network namespaces and with the kernel's TCP. A far pool delays their messages by the scenario's own `link` fault.
+They were tuned again on seed 101, with about 100 settings: large fleets four at a time on an idle machine, and small ones on a busy one. [The page](../docs/performance.md#against-the-peers) has the comparison.
+
+- Twice HAProxy's metres cannot be had on the link of 58 Mbit/s. At 1.15 Hz HAProxy does not fill it, and drives 90% of the ceiling.
+- On 24 Mbit/s its optimum is a cliff: 368 m at 0.6 Hz, 314 at 0.69 and 2 at 0.75.
+- On the far pool, the best was no turns, every fourth frame, two batches at each server, and a batcher that never waits.
+- `uneven` had only one or two settings for each peer. Asked turns on `empty` did best at the longest back-off tried. They were not run on links or the far pool.
+
+**Fleets side by side are not independent,** even on their own cores. These are Leash's metres in 36 s on seed 101, shortly before the release.
+
+| large fleets at once | `empty` | `strict-board` | `batching` |
+| --- | --- | --- | --- |
+| simulated | 1,727 | 590 | 7,599 |
+| one | | 571 | 7,581 |
+| two | | 530 | 7,190 |
+| three, on shared cores | 1,462 | 480 | 7,291 |
+| four | 1,603 | 517 | 7,031 |
+| four, with logs on a tmpfs | 1,640 | 520 | 7,059 |
+
+The guess that the shared disk did it was wrong. In four of the five runs with two or three fleets, the site spread from one relay to four, with 311 to 711 moves where the simulator
+has 5 at most. Why was not traced. With four large fleets and two small ones, the cores waited for their host, most runs collapsed, and 0.4.0 and a peer skipped ticks.
+In another round, four fleets of Leash skipped ticks at the same instant, and the audit did not excuse them. All those records were lost with the machine.

@@ -1,5 +1,7 @@
 # Robots and slots must meet
 
+Area: relay choice. Status: current.
+
 ## The problem
 
 In seven ways, robots stood while slots that they could use lay idle at another relay. Slots were lent by weight alone, and

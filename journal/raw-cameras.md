@@ -1,6 +1,6 @@
 # Raw cameras
 
-Area: robots. Status: current.
+Area: cameras. Status: current.
 
 ## The problem
 
@@ -18,6 +18,8 @@ fifteen. On ROS that needed a further node. And only the robot knows when its ra
 `add_frame` only copies. The relay books air by the size of frames, so the first frame at each quality is encoded even if nobody asked for it.
 
 Clips pull the other way: 20 s of raw 720p is 830 MB. So the clips' thread encodes the frames that were not sent, and a robot with clips pays for every frame.
+Scaling each frame at once, and encoding only at an incident, would save 1.1 ms. But 20 s of 640 by 360 at 15 Hz are 104 MB as YUV, where `clip_memory_mb` is 32, and the encoding would come in one burst.
+Leaving frames out would break the promise that a clip has every frame.
 
 ## Steps, for 720p RGB to 640 by 360
 
@@ -36,7 +38,11 @@ shuffles for the three usual views add 0.5.
 
 ROS first measured 4.6 ms. The strips made that 3.8, and taking the buffer out of DDS's sample 3.6. We guessed that page faults were the rest, but raising glibc's trim threshold gained only 0.1 ms.
 Half of the time is the kernel's and Cyclone's own three copies. Reading the serialized sample would save one, and needs Cyclone's inner headers, which the bridge avoids.
-A profile of the whole bridge gives 42% to the receiving thread, 21% to libjpeg and 9% to libyuv. Cyclone's copies are 15%, or 0.8 ms, so saving one would still not reach 3 ms.
+A profile of the whole bridge gives 42% to the receiving thread, 21% to libjpeg and 9% to libyuv. We reckoned from that profile that saving one copy would not reach 3 ms. It about does.
+
+A frame is copied three times: by the kernel out of each packet, by Cyclone into one message, and by Cyclone into the sample. Each takes 0.5 ms.
+[Reading the message in place](paths/ros-images-in-place.patch) ends the third. Alternated on a busy machine, a frame cost 3.41, 3.50 and 3.55 ms before, and 3.00, 2.97 and 2.68 after. Two other runs gave 3.06 and 3.13.
+It is left out. It calls `ddsi_serdata_unref` and depends on Cyclone's table of operations, and the bridge [keeps out of Cyclone's insides](ros-orders-by-name.md#cyclones-insides), since we cannot try the builds that robots run.
 
 ## Frozen pictures
 

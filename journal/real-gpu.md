@@ -1,6 +1,6 @@
 # A bench for a real GPU
 
-Area: capacity. Status: current.
+Area: lab. Status: current.
 
 ## The problem
 
@@ -45,10 +45,30 @@ With the net replaced by a sleep of 20 ms and 9 ms a row, all else is real: `lea
 A user times a model inside its process, and that leaves out decoding and the connection. So `leash server --check` now times batches through the real adapter, and prints them as a `--curve`.
 A first reading put the error at 26%. Most of that was the bench's: the example policy drives at 0.9 m/s, and the simulator's at 1.
 
-The gap itself is not mended. With an instant model, 16 rows take 7 to 8 ms on cores that nothing else gets, and 10 to 12 on busy ones.
+## The gap between batches
+
+We guessed at decoding. The largest part was in Python. A websocket's client must mask each byte, and Debian's `websockets`, which the manual has users install, lacks its C part.
+It unmasked a request as one huge integer. An instant model answered ten rows, 1.5 MB, in 12.7 ms. With NumPy doing the unmasking it takes 3.0 ms.
+
+The server also decoded a batch only once the last had ended, though relays send the next batch ahead. A thread now decodes each row as it joins a waiting call.
+The result is found by the row's whole bytes, so no row can get another's. A row that is not ready is decoded as before.
+
+`bench/gpu/measure 150@1500 --device cpu --size stand-in --warmup 10 --seconds 15` sleeps for the H200's times. These are three alternated runs, with everything on three cores of a busy machine.
+The last row's program also has other changes of the same hour.
+
+| | median gap | idle | from a reply to the next request's first byte | metres | jolts a metre | longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 12.8 to 16.8 ms | 12.2 to 15.0% | | 1,243 to 1,288 | 0.22 to 0.23 | 7.3 s |
+| NumPy unmasks | 9.6 to 9.7 ms | 9.0 to 9.1% | 3.5 to 3.8 ms | 1,317 to 1,337 | 0.18 to 0.25 | 6.6 to 6.9 s |
+| and rows are decoded early | 8.1 to 8.2 ms | 7.9 to 8.3% | 2.0 to 2.7 ms | 1,318 to 1,383 | 0.18 to 0.38 | 6.3 to 7.0 s |
+
+Neither change has been measured on a GPU, since none could be had. The lab's pictures are plain grey, so real cameras should gain more from early decoding.
+Of the 8 ms that are left, 2.2 are inside the model's own function, before its launch. That is the floor: 2% idle. The request takes 2.3 ms to arrive, and the server 2.4 to turn round.
 
 | tried or weighed | result |
 | --- | --- |
 | keep Python's large buffers, with `MALLOC_MMAP_THRESHOLD_` | no gain: 9 to 12.5 ms |
 | all on one core | 2 rows took 1.1 ms, against 4 ms on three busy cores. So a decoding thread seems to wait for the scheduler there. Free cores do not show it |
-| send the next batch while one runs | not built. It could gain the idle share at most |
+| a larger `read_limit` for `websockets` | no gain: 3.1 ms against 3.0 |
+| compile Beast's masking with `-O3` | 0.1 ms for ten rows |
+| send the next batch while one runs | not built. It could gain 6%. It needs a second connection for each slot, and the server's measures of a model's time and width would have to allow for the wait inside the model |

@@ -1,5 +1,7 @@
 # One scenario on many machines
 
+Area: lab. Status: current.
+
 ## The problem
 
 On loopback no packet meets an MTU or a real partition, all clocks are one clock, and "power loss" is

@@ -1,5 +1,7 @@
 # The lab's records
 
+Area: lab. Status: current.
+
 A run of 10,000 robots records 95 million commands, so the bytes and the time of one record decide
 how large a run can be audited. The codec was the lab's own, and was meant to give way to a library.
 

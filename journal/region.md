@@ -44,7 +44,7 @@ A relay also counted all of its servers for each offer, which was about 5% of th
 
 ## The result
 
-[The manual](../docs/radios-and-places.md#how-leash-does-today) has the tables. On 500 GPUs the fresh share was 0.915 in an early run that had only the fourth mend and two small tunings. On a new seed it is 0.956.
+[The manual](../docs/performance.md#a-region) has today's tables, and [figures-0.4.0.md](figures-0.4.0.md#faults-of-the-whole-region) the whole region's faults. On 500 GPUs the fresh share was 0.915 in an early run that had only the fourth mend and two small tunings. On a new seed it is 0.956.
 
 On 600 GPUs and seed 9157, after the last mends to airtime, the longest wait was 6.6 s, and 6.2 with [a mend for small sites](bugs/small-site-keeps-one-slot.md).
 Before those mends it was 5 to 12 s, always at the largest site. There a radio cell's robots are at a dozen relays, and each relay judges the cell by one or two of them.
@@ -97,3 +97,9 @@ On an idle machine with 32 cores, the tenth ran with 500 robots alone, on seed 6
 
 The first run of the first row skipped ten ticks with no excuse, while the host kept the cores waiting for 7 s in all. Its records were not kept. No other run
 broke a promise. Real processes drive as far as simulated ones, but under faults they stop twice as often, for a cause not yet found.
+
+## Why the whole region has not run on real sockets
+
+The tenth leaves one question open: does a site with several steering relays share far GPUs as well on real sockets as in the simulator? The virtual machines at hand
+cannot answer it. Their tunnels carry a few hundred Mbit/s of small packets for each machine. The largest site's line carries several Gbit/s, all through one carrier.
+Frames a sixteenth the size would leave the heartbeats and plans, for about a hundred machines by estimate, and would no longer load the lines or the radios. It needs a few large machines on a real network.

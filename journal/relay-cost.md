@@ -62,6 +62,35 @@ Alternately with 0.4.0, under today's robots and servers, at real-time priority:
 | 600 with 240 kB frames | 75%, 6, 93; 73%, 7, 92 | 72%, 11, 93; 74%, 11, 91; in a third run the relay did not start |
 | 1,200 with 240 kB frames | 86%, 66, 94; 84%, 72, 70 | 83%, 45, 91; 79%, 17, 126; 84%, 70, 83 |
 
+## A second try for 2,500 robots
+
+The aim was 70% of a core, with a p99 of 5 ms. At full throttle the relay sends 16,000 messages a second and receives 11,000. Of its time, OpenSSL takes 32%, `sendmsg` 13%, parsing 6%, copying 6%,
+steering and sweeps 8%, and the thread that samples it for operators 4%. No steering or sweep held the loop for over about 2.5 ms. The runs with a p99 over 30 ms also have fewer robots on a plan,
+as when the relay sheds turns. So the tail follows from the load.
+
+Twelve variants ran four times on EPYC cores, four at once. Six of them:
+
+| variant | CPU, % | robots on a plan | p99, ms | kept |
+| --- | --- | --- | --- | --- |
+| unchanged | 75–87 | 305–385 | 5–43 | |
+| huge pages | 75–86 | 359–392 | 5–12 | yes, for 15% more memory |
+| no sampling | 77–84 | 304–393 | 6–45 | no |
+| time slices of 100 µs for the loop | 82–84 | 279–327 | 9–64 | no |
+| huge pages, and a throttle from 50% busy | 84–87 | 349–387 | 6–11 | from 60% |
+| that, and prefetching each link's state | 83–89 | 341–383 | 7–19 | no |
+
+The throttle was at its longest in those runs, so its threshold changed nothing. But it steers the relay to that threshold, and waking and sampling come on top. At 70% no saving could have met the aim.
+
+Counting packets by size found 1,100 a second each way that only offered the list of withdrawn keys. Two ends that know that they agree now offer it every 16 s, and at once when either list changes.
+Hearing the peer's list is not enough: a server whose own offers were lost would go unused for those 16 s.
+
+All three changes together, alternately with 0.4.0, on EPYC cores and with no real-time priority. The rarer offers were not timed by themselves. Two runs of three meet the aim.
+
+| load | 0.4.0: CPU, p99 in ms, robots on a plan | now |
+| --- | --- | --- |
+| 2,500 robots | 82%, 15, 381; 88%, 47, 309; 85%, 53, 247 | 66%, 3.5, 394; 79%, 26, 313; 67%, 2.4, 396 |
+| 1,500 at expiry 1,500 | 79%, 23, 1,476; 79%, 47, 1,463; 83%, 61, 1,465 | 51%, 2.4; 58%, 3.2; 55%, 3.5; each with 1,479 |
+
 ## Memory
 
 A soak's relays gained 5%. Counting the heap's bytes in use beside resident memory showed that part

@@ -1,5 +1,7 @@
 # Renewing long leases
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 ## The problem
 
 At expiry 1,500 there are slots to spare, and what counts is stops. A robot stops when no plan comes

@@ -1,5 +1,7 @@
 # What a robot's process costs
 
+Area: figures. Status: current.
+
 The target is 2% of a core and 16 MB, and the aim half of that. The everyday fleet meets the CPU aim,
 so the hard case was measured: one robot that drives without a break at expiry 500, taking about eleven
 plans a second (`bench/robot_cost/run`). The machine was a busy virtual one, on which a wake-up costs 50

@@ -1,5 +1,7 @@
 # The ROS 2 bridge
 
+Area: library. Status: current, but its rules for orders are replaced by [ros-orders-by-name.md](ros-orders-by-name.md).
+
 ## Commands leave from a thread of their own
 
 `dds_write` locks and allocates, which the tick thread may not. But the guard must know whether each

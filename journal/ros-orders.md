@@ -1,6 +1,6 @@
 # Which ROS message is an order
 
-Area: orders. Status: replaced by ros-orders-by-name.md, but for the order of the robot's own nodes.
+Area: orders. Status: replaced by [ros-orders-by-name.md](ros-orders-by-name.md), but for the order of the robot's own nodes.
 
 DDS delivers again: latched history at each discovery, copies through three readers, and repeats from nodes that were
 left running. The bridge took each arrival for a new order, and three parts of it guessed at repeats in three ways.

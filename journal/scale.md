@@ -1,5 +1,7 @@
 # One cluster of 10,000 robots
 
+Area: relay. Status: current, but spreading robots over all relays is replaced by [cells.md](cells.md).
+
 ## The problem
 
 10,000 robots and 5,000 servers should drive as far for each server as 400 and 200 do, with no master

@@ -1,5 +1,7 @@
 # The search for faults
 
+Area: lab. Status: current.
+
 ## The problem
 
 Hand-written fault tests hold the cases that someone thought of. The breaks that matter here lie in

@@ -1,5 +1,7 @@
 # A shorter step in place of a longer wait
 
+Area: guard. Status: current.
+
 ## The problem
 
 After a late command, P4 makes the next wait until its step is allowed. A ramp at the full rate then stayed late to its

@@ -1,5 +1,7 @@
 # The simulator's speed
 
+Area: lab. Status: current.
+
 ## The problem
 
 Pacing is tuned in the simulator and faults are searched for in it, so its speed bounds both. The

@@ -1,5 +1,7 @@
 # Slack in place of making up
 
+Area: guard. Status: current.
+
 ## The problem
 
 Ticks were put off by up to 7.7 ms, to wait for a sync or to follow a camera. Ramps ran at the full rate, and leases

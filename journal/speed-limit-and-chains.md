@@ -1,5 +1,7 @@
 # A speed limit at run time, and tasks that chain
 
+Area: orders. Status: current.
+
 ## The problem
 
 Nothing could slow a robot in an aisle where people walk. A plan over `max_speed` is refused whole, and

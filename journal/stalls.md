@@ -1,5 +1,7 @@
 # Stalls, and the broken promises that had no records
 
+Area: guard. Status: current.
+
 ## The problem
 
 Three reports had no cause. A run of 400 robots on six cores, beside 24 busy loops, broke 20 promises.

@@ -1,5 +1,7 @@
 # Strides
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 ## The problem
 
 An adapter's extra millisecond cost 2.5% of the metres, where we had believed 1%. At a 350 ms model and

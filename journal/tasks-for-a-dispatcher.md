@@ -1,5 +1,7 @@
 # Tasks that a dispatcher can trust, holds and sign-offs
 
+Area: orders. Status: current.
+
 A trial under a fleet manager showed four gaps. Nobody could ask for the queue. An urgent task dropped all
 others. A refused task looked like any other, because the call only posted it to the control thread. And normal
 work read as faults: "unheard" after a clean exit, "halted" in a queue.

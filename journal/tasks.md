@@ -1,5 +1,7 @@
 # Tasks on the robot
 
+Area: orders. Status: current.
+
 A fleet could be deployed, and then not put to work: an arrived robot went on drawing plans, and a
 change of priority or model took a new key or a restart.
 

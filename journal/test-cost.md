@@ -1,5 +1,7 @@
 # What `./dev test` costs
 
+Area: building. Status: current.
+
 From cold it took 15 minutes on 32 cores and 189 processor-minutes, which is over an hour and a half
 on two cores. The aim was 110, with no test, sanitizer or lint rule given up. It takes 119, and on 32 idle cores
 112, in 7 min 39 s.

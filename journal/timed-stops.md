@@ -1,6 +1,6 @@
 # Timing real stops from odometry
 
-Area: stops. Status: current.
+Area: bases. Status: current.
 
 ## The problem
 

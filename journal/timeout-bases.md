@@ -1,6 +1,6 @@
 # Resting a base that only knows a timeout within 300 ms
 
-Area: stops. Status: current.
+Area: bases. Status: current.
 
 ## The problem
 

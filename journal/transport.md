@@ -1,5 +1,7 @@
 # The transport
 
+Area: networks. Status: current.
+
 Nothing late is worth resending, so links are UDP. They are secured with OpenSSL's DTLS 1.2 and a
 pre-shared key for each node. TCP and QUIC streams were not built: both resend and hold back later
 data, which is the queue that Leash exists to remove. Certificates were not used, because they

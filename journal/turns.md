@@ -1,5 +1,7 @@
 # Turns
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 ## The problem
 
 Even pacing kept the pool busy and drove 0.041 m for each server-second. Robots had a plan on 15% of

@@ -1,5 +1,7 @@
 # A command carries two deadlines
 
+Area: guard. Status: current.
+
 ## The problem
 
 At first a command had one time, `valid_until`. The base discarded a command that came after it, and

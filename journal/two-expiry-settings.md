@@ -1,5 +1,7 @@
 # Two limits on a plan's age
 
+Area: guard. Status: current.
+
 ## The problem
 
 P1 says that no robot acts on a frame older than 500 ms. The model takes about 350 ms, and the pool

@@ -1,5 +1,7 @@
 # Scheduling by value and price
 
+Area: pacing. Status: replaced by [counting.md](counting.md).
+
 [counting.md](counting.md) replaces this design. It had replaced those in turns.md, strides.md, lanes.md, renewals.md and allowance.md.
 
 ## The problem

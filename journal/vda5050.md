@@ -1,6 +1,6 @@
 # Taking orders by VDA 5050
 
-Area: tasks. Status: current.
+Area: orders. Status: current.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A separate watcher, fed over HTTP
 
+Area: status. Status: current.
+
 ## The problem
 
 No relay knows the whole fleet, and a relay's one thread is on the path from frame to motor, where

@@ -1,5 +1,7 @@
 # Steering by waypoints that come late
 
+Area: models. Status: current.
+
 ## The problem
 
 A plan's steps count from its frame's capture, and with a 350 ms model the first 370 ms have passed when it starts. What

@@ -1,6 +1,6 @@
 # A trained policy in the repository, and a sandbox
 
-Area: examples. Status: current.
+Area: library. Status: current.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Log the commands before they are given
 
+Area: logs. Status: current.
+
 ## The problem
 
 P5 wants each command durable before the next tick, and P4 wants no tick skipped. A sync on each tick

@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "lab/serving/service.h"
-#include "models/image.h"
+#include "models/inputs/image.h"
 #include "models/models.h"
 
 namespace leash::models {

@@ -24,7 +24,7 @@ constexpr const char* kConfig = R"(global
 
 listen pool
   mode http
-  bind 127.0.0.1:{port}{bind_tls}
+  bind {host}:{port}{bind_tls}
   balance {balance}
   http-reuse always
   option http-buffer-request
@@ -59,7 +59,7 @@ std::string config_for(const Peer& peer, const lab::Scenario& scenario) {
   std::string config =
       fmt::format(fmt::runtime(kConfig), fmt::arg("threads", peer.threads),
                   fmt::arg("connections", 10 * scenario.robot_count() + 1000),
-                  fmt::arg("buffer_bytes", frame_bytes + 8192),
+                  fmt::arg("buffer_bytes", frame_bytes + 8192), fmt::arg("host", peer.host),
                   fmt::arg("port", peer.ports.at(scenario.relays.nodes.first)),
                   fmt::arg("bind_tls", tls ? " ssl crt " + peer.pem : ""),
                   fmt::arg("balance", peer.balance), fmt::arg("queue_ms", or_never(peer.queue_ms)),

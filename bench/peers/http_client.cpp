@@ -8,7 +8,8 @@ namespace leash::peers {
 
 class HttpClient::Pool {
  public:
-  Pool(io::Loop& loop, bool tls) : context_(loop.context()) {
+  Pool(io::Loop& loop, const std::string& host, bool tls)
+      : context_(loop.context()), host_(asio::ip::make_address(host)) {
     if (tls) tls_.emplace(asio::ssl::context::tls_client);
   }
 
@@ -51,7 +52,7 @@ class HttpClient::Pool {
   }
 
   void connect(const CallPtr& call) {
-    call->connection.stream.tcp.async_connect(loopback(call->port), then(call, &Pool::secure));
+    call->connection.stream.tcp.async_connect({host_, call->port}, then(call, &Pool::secure));
   }
 
   void secure(const CallPtr& call) {
@@ -83,12 +84,14 @@ class HttpClient::Pool {
   }
 
   asio::io_context& context_;
+  asio::ip::address host_;
   std::optional<asio::ssl::context> tls_;
   std::list<CallPtr> idle_;
   int opening_ = 0;
 };
 
-HttpClient::HttpClient(io::Loop& loop, bool tls) : pool_(std::make_unique<Pool>(loop, tls)) {}
+HttpClient::HttpClient(io::Loop& loop, const std::string& host, bool tls)
+    : pool_(std::make_unique<Pool>(loop, host, tls)) {}
 HttpClient::~HttpClient() = default;
 
 void HttpClient::post(std::uint16_t port, const char* path, std::string body, Done done) {

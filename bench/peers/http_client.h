@@ -1,4 +1,4 @@
-// A pool of kept-alive connections on loopback.
+// A pool of kept-alive connections to one host.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +16,7 @@ class HttpClient {
   // Gets the body of a reply with status 200, or nothing.
   using Done = std::function<void(std::optional<std::string>)>;
 
-  HttpClient(io::Loop& loop, bool tls);
+  HttpClient(io::Loop& loop, const std::string& host, bool tls);
   ~HttpClient();
 
   // Never waits for an earlier request: it opens another connection, unless one is still opening.

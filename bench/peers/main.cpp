@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 
+#include "base/try.h"
 #include "http.h"
 #include "lab/report/conclude.h"
 #include "lab/run/run.h"
@@ -32,30 +33,35 @@ void add_batchers(const Peer& peer, lab::Scenario& scenario) {
   }
 }
 
-Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
+Result<int> run(const std::string& file, lab::RunOptions options, Peer peer) {
   Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Runner::kProcesses);
   if (!scenario) return tl::unexpected(scenario.error());
   if (scenario->slot_count() == 0) return fail("{} has no server", file);
   if (scenario->has_media()) return fail("{}: a peer's connections cross no radio or line", file);
   for (const lab::Fault& fault : scenario->faults) {
-    if (fault.kind == lab::FaultKind::kCut || fault.kind == lab::FaultKind::kLink) {
-      return fail("{}: a peer's connections cannot suffer cut or link faults", file);
+    if (fault.kind == lab::FaultKind::kCut) {
+      return fail("{}: a peer's connections cannot be cut", file);
     }
   }
   add_batchers(peer, *scenario);
   reserve_ports(*scenario, peer);
-  const lab::Cast cast{.robot = std::bind_front(run_robot, peer),
-                       .relay = std::bind_front(run_haproxy, peer),
-                       .server = std::bind_front(run_server, peer)};
-  return lab::run_scenario(*scenario, {.dir = dir, .cast = cast})
-      .and_then([&](const auto& outcome) {
-        return report::conclude({dir}).map([&](const audit::Report& report) {
-          fmt::print("{}", report::to_text({report}));
-          for (const std::string& crash : outcome.crashes) fmt::print("Crashed: {}\n", crash);
-          if (report.broken_promises > 0) return 1;
-          return outcome.crashes.empty() ? 0 : 3;
-        });
-      });
+  const auto& machines = options.share.machines;
+  if (!machines.empty()) {
+    // The run has that address for UDP, and HAProxy takes it for TCP.
+    peer.ports[scenario->relays.nodes.first] = TRY(io::parse_address(machines[0])).port;
+    peer.host = machines[0].substr(0, machines[0].rfind(':'));
+  }
+  options.cast = {.robot = std::bind_front(run_robot, peer),
+                  .relay = std::bind_front(run_haproxy, peer),
+                  .server = std::bind_front(run_server, peer)};
+  const lab::RunOutcome outcome = TRY(lab::run_scenario(*scenario, options));
+  for (const std::string& crash : outcome.crashes) fmt::print("Crashed: {}\n", crash);
+  if (machines.empty()) {
+    const audit::Report report = TRY(report::conclude({options.dir}));
+    fmt::print("{}", report::to_text({report}));
+    if (report.broken_promises > 0) return 1;
+  }
+  return outcome.crashes.empty() ? 0 : 3;
 }
 
 }  // namespace
@@ -66,10 +72,16 @@ int main(int argc, char** argv) try {
   app.footer("Example:\n  peer scenarios/empty.toml --out out/peer --rate-hz 5 --queue-ms 1");
   app.option_defaults()->always_capture_default();
   std::string file;
-  std::string dir;
+  leash::lab::RunOptions options;
   leash::peers::Peer peer;
   app.add_option("SCENARIO", file, "The scenario file")->required();
-  app.add_option("--out", dir, "The folder for the records and the report")->required();
+  app.add_option("--out", options.dir, "The folder for the records and the report")->required();
+  CLI::Option_group& several = *app.add_option_group(
+      "As for `leash run`; HAProxy and the servers must be on the first machine");
+  several.add_option("--machines", options.share.machines)->delimiter(',')->allow_extra_args(false);
+  several.add_option("--me", options.share.me);
+  several.add_option("--keyring", options.share.keyring);
+  several.add_option("--place", options.share.rules)->allow_extra_args(false);
   app.add_option("--route", peer.route, "How a robot finds a server")
       ->check(CLI::IsMember({"pinned", "rotate", "haproxy"}));
   app.add_option("--rate-hz", peer.rate_hz, "Requests a second from each robot")
@@ -96,7 +108,7 @@ int main(int argc, char** argv) try {
   app.add_option("--pem", peer.pem, "A key and certificate, for TLS on every connection")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
-  const leash::Result<int> status = leash::peers::run(file, dir, peer);
+  const leash::Result<int> status = leash::peers::run(file, options, peer);
   if (!status) fmt::print(stderr, "peer: {}\n", status.error().message);
   return status.value_or(2);
 } catch (const std::exception& error) {

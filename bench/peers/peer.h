@@ -41,7 +41,8 @@ struct Peer {
   // A key and its certificate. If given, every connection uses TLS.
   std::string pem;
 
-  // On loopback, for each server and for the first relay, which stands for HAProxy.
+  std::string host = "127.0.0.1";  // HAProxy's. The servers are always on its loopback.
+  // For each server and for the first relay, which stands for HAProxy.
   std::map<lab::NodeIndex, std::uint16_t> ports;
 };
 

@@ -1,15 +1,13 @@
 // A peer's robot is Leash's own. What it takes for a relay lives in its process, and makes an HTTP
 // request of each frame that the timetable picks.
-#include <cmath>
-#include <map>
-
 #include "asked_turns.h"
 #include "http_client.h"
+#include "ideal_tcp.h"
 #include "peer.h"
 #include "relay/plans/translate.h"
 #include "timetable.h"
-#include "wire/channel.h"
 #include "wire/stamp.h"
+#include "wire/transport/channel.h"
 
 namespace leash::peers {
 namespace {
@@ -55,10 +53,9 @@ class Client {
         records_(records),
         timetable_(peer, scenario_, station.node),
         turns_(peer, station.seed),
-        http_(station.loop, !peer.pem.empty()),
-        random_(stable_hash("radio", station.seed)),
-        next_server_(peer.route == "rotate" ? random_() : station.node),
-        timer_(station.loop, [this] { on_timer(); }) {}
+        http_(station.loop, peer.host, !peer.pem.empty()),
+        radio_(station),
+        next_server_(peer.route == "rotate" ? stable_hash("server", station.seed) : station.node) {}
 
   wire::Network& network() { return from_robot_; }
 
@@ -68,29 +65,6 @@ class Client {
   [[nodiscard]] Instant now() const { return station_.clock.now(); }
   [[nodiscard]] lab::NodeIndex proxy() const { return scenario_.relays.nodes.first; }
   [[nodiscard]] const std::string& relay() const { return scenario_.nodes[proxy()].name; }
-
-  void after(Duration delay, std::function<void()> task) {
-    tasks_.emplace(now() + delay, std::move(task));
-    timer_.set(tasks_.begin()->first);
-  }
-
-  void on_timer() {
-    while (!tasks_.empty() && tasks_.begin()->first <= now())
-      tasks_.extract(tasks_.begin()).mapped()();
-    timer_.set(tasks_.empty() ? kNever : tasks_.begin()->first);
-  }
-
-  // TCP at its best: a message that loses packets costs one more round trip, and connections open
-  // for free.
-  Duration radio_time(std::size_t bytes) {
-    const lab::LinkQuality& radio = scenario_.robot_group(station_.node).radio;
-    const auto one_way = [&] {
-      return radio.delay + from_seconds(random_.uniform(0, to_seconds(radio.jitter)));
-    };
-    const double packets = std::ceil(static_cast<double>(bytes + 1) / io::kMaxPacketBytes);
-    const bool whole = random_.chance(std::pow(1 - radio.loss, packets));
-    return whole ? one_way() : one_way() + one_way() + one_way();
-  }
 
   void bring_link_up() {
     channel_ = wire::Channel(to_robot_, from_robot_.link());
@@ -140,10 +114,10 @@ class Client {
     request.set_robot(station_.name());
     *request.mutable_frame() = frame.id();
     request.mutable_observation()->swap(*frame.mutable_observation());
-    after(radio_time(request.observation().size()), [=, this, body = request.SerializeAsString()] {
+    radio_.carry(request.observation().size(), [=, this, body = request.SerializeAsString()] {
       http_.post(choose_port(), begins_turn ? "/begin" : "/infer", body,
                  [=, this](const std::optional<std::string>& reply) {
-                   after(radio_time(0), [=, this] {
+                   radio_.carry(0, [=, this] {
                      begins_turn && !reply ? turns_.on_refused(now()) : on_reply(reply);
                    });
                  });
@@ -177,7 +151,7 @@ class Client {
   Timetable timetable_;
   AskedTurns turns_;
   HttpClient http_;
-  Random random_;
+  IdealTcp radio_;
   std::uint64_t next_server_;
   wire::Node* robot_ = nullptr;
   Pipe from_robot_{[this](std::string_view datagram) { on_datagram(datagram); },
@@ -192,8 +166,6 @@ class Client {
   std::uint32_t epoch_ = 0;
   std::uint64_t echoes_ = 0;
   std::uint64_t newest_frame_ = 0;
-  std::multimap<Instant, std::function<void()>> tasks_;
-  io::Timer timer_;
 };
 
 }  // namespace

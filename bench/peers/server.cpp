@@ -5,9 +5,10 @@
 #include <list>
 
 #include "http.h"
+#include "ideal_tcp.h"
 #include "lab/world/recorded_model.h"
 #include "peer.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::peers {
 namespace {
@@ -19,6 +20,7 @@ class HttpServer final : private server::ModelListener {
         station_(station),
         model_(model),
         free_slots_(station.scenario.server_group(station.node).slots),
+        line_(station),
         acceptor_(station.loop.context(), tcp::v4()) {
     if (!peer.pem.empty()) {
       tls_.emplace(asio::ssl::context::tls_server).use_certificate_chain_file(peer.pem);
@@ -67,7 +69,8 @@ class HttpServer final : private server::ModelListener {
     client->request = {};
     http::async_read(client->stream, client->buffer, client->request,
                      [this, client](error_code error, std::size_t) {
-                       if (!error) enqueue(client);
+                       if (error) return;
+                       line_.carry(client->request.body().size(), [=, this] { enqueue(client); });
                      });
   }
 
@@ -129,13 +132,15 @@ class HttpServer final : private server::ModelListener {
     client->response = {confess ? http::status::gateway_timeout : http::status::ok, 11,
                         answer.SerializeAsString()};
     client->response.prepare_payload();
-    http::async_write(client->stream, client->response, then_read(client));
+    line_.carry(
+        0, [=, this] { http::async_write(client->stream, client->response, then_read(client)); });
   }
 
   const Peer& peer_;
   lab::Station& station_;
   server::Model& model_;
   int free_slots_;
+  IdealTcp line_;
   tcp::acceptor acceptor_;
   std::optional<asio::ssl::context> tls_;
   std::list<Job> jobs_;

@@ -62,9 +62,9 @@ TEST(PowerCut, LosesNoCommandOnEitherSide) {
       archive::Service service(loop, config, [](const io::Claim&) { return Result<>(); }, {});
       const std::string address = fmt::format("127.0.0.1:{}", service.start().value());
       const std::jthread serving([&] { loop.run(); });
-      const std::unique_ptr<io::Disk> disk = io::make_disk(robot.root() / "log").value();
+      const std::shared_ptr<io::Disk> disk = io::make_disk(robot.root() / "log").value();
       const retention::Custodian custodian(
-          *disk, BootId{boot},
+          disk, BootId{boot},
           {.archive = address, .bytes_per_s = 1e9, .period = 1ms, .last_call_within = 0s}, key, {});
       // The two cuts come in either order.
       const auto cut_soon = [&](const FileSystem& side) {

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "keys/key_files.h"
-#include "lab/run/child.h"
+#include "lab/run/process/child.h"
 #include "nodes.h"
 
 namespace leash::bench {

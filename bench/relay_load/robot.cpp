@@ -4,8 +4,8 @@
 #include "guard/guard.h"
 #include "io/net/secure_network.h"
 #include "nodes.h"
-#include "wire/datagram.h"
 #include "wire/stamp.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::bench {
 namespace {

@@ -1,5 +1,7 @@
 # Reloading every key at once halved a fleet's speed for a second
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** As the title says; there was no script.

@@ -1,5 +1,7 @@
 # A node that alternated two releases undid a later stop
 
+Area: orders. Status: fixed.
+
 **Found by** a model reading the rules of the ROS bridge.
 
 **How it showed.** Out of reach, a node said "fault" and "stop" by turns. When the radio returned, a person's later stop

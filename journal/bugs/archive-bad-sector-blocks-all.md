@@ -1,5 +1,7 @@
 # One unreadable file stopped all of a robot's archiving
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With one stored segment giving EIO, every round ended there, and at most one of six later segments

@@ -1,5 +1,7 @@
 # At the end of an archive, `log at` ruled out what the robot really did
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** For the 2.3 s after an archived segment, 30 of 37 answers said "standing still", or gave a list

@@ -1,5 +1,7 @@
 # An export of a whole archive stopped with no word
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** The table ended at the last sealed segment, up to 20 minutes early, as if the robot had.

@@ -1,5 +1,7 @@
 # The archive's default address failed without IPv6
 
+Area: logs. Status: fixed.
+
 **Found by** a model reading the code.
 
 **How it showed.** On a kernel with no IPv6, listening on `[::]:7310` fails.

@@ -1,5 +1,7 @@
 # The documented check of a sound archive failed
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools, and a model working a shift as a new user.
 
 **How it showed.** `leash log verify ARCHIVE/*` exited with 2 beside the keyring's notes, beside `lost+found`, and

@@ -1,5 +1,7 @@
 # The audit excused any close pair for a timer that was 0.4 ms late
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing what operators see.
 
 **How it showed.** Commands came 8 ms too soon beside a timer that was 1 ms late, and `leash run` exited with 0.

@@ -1,5 +1,7 @@
 # The audit excused a missed tick for a stall that must cost none
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing what operators see.
 
 **How it showed.** A timer that was 9 ms late excused skipped ticks, though P4 says that 12 ms cost none. So did five

@@ -1,5 +1,7 @@
 # The audit passed short steps in an eased robot's stops, and after a freeze
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the latest fixes, with doctored logs.
 
 **How it showed.** A local stop that went from 1.00 to 0.94 m/s in a whole tick passed, if `stop_within_m` was set. So

@@ -11,4 +11,5 @@ cannot know when the controller looks.
 **Fix.** The audit counts the time until the lease's expiry. Taking the whole lag off the look had passed steps that were two quarters too short. The audit still times the whole stop against 300 ms.
 
 Seed 3320029 froze a plan's first write for 24 ms. The base had begun to brake, and then jumped to that command. No stamp can prevent this, which is
-why the promises assume the controller's own limiter. The lab's base has none, so the audit holds a write that froze past its tick to the command of the tick before. After a silence, the wheels' speed counts.
+why the promises assume the controller's own limiter. The audit at first excused that jump, though the lab's wheels did make it. Now a scenario can give
+the base a limiter, and the search does. Without one, the jump breaks P4. [The outside check's note](../outside-check.md#rulings-on-changed-judges) has the reasons.

@@ -1,5 +1,7 @@
 # The audit passed over linked folders, and counted shared segments twice
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools, and a model working a shift as a new user.
 
 **How it showed.** An archive with one robot's folder linked to another disk was audited without that robot. A robot's

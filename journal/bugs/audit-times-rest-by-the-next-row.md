@@ -1,6 +1,6 @@
 # The audit timed a stop by the next row, and not by the wheels
 
-Area: audit. Status: fixed.
+Area: lab. Status: fixed.
 
 **Found by** the search, on seeds 871069 and 871078, which the audit said broke P3 with stops of 308.6 and 300.08 ms.
 
@@ -10,3 +10,6 @@ In the second, a timeout base rested at 286 ms, and the woken robot's zero came 
 **Fix.** For every base, a rest that a row only confirms is timed from the speed and the brake of the row before. A model that had written neither the blend nor the keeper made the change.
 
 A third case had a keeper's wheels at rest before its last braking command, and then a kill. That stop is no longer timed by the next boot's first row.
+
+In a fourth, the outside check's stalled fleet 6092, a shortened step left a keeper's commands 12 ms behind its wheels, and the board then lost power. The audit
+braked from the last command and found 301.8 ms, where the wheels took about 257. It now brakes from the slower of the two.

@@ -1,5 +1,7 @@
 # After a relay's short pause, robots stayed 30 s with one that had no server for them
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **Cause.** While a robot kept away from a relay, no offer of that relay counted.

@@ -1,5 +1,7 @@
 # `log at` called a halt by the odometry check a local stop
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** After an overrun it said "because a local stop", though none was ever set.

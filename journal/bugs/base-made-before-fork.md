@@ -1,5 +1,7 @@
 # A descriptor_base that was made before a fork never drove
 
+Area: library. Status: fixed.
+
 **Found by** a model reviewing these fixes.
 
 **How it showed.** In the worker the robot drove 0.09 m in 10 s, with no notice.

@@ -1,5 +1,7 @@
 # Rows that the last call left in a model's buffer passed
 
+Area: batches. Status: fixed.
+
 **Found by** a model checking batches against their promises.
 
 **How it showed.** A model was reloaded under the same version, and then wrote only two rows. Robots drove 19 to 33

@@ -1,5 +1,7 @@
 # Batches were proved, for good, on the first robot's frames
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. A model applied its first row's instruction to every row. With one
 robot started first, a third of the fleet's moving ticks turned by another's instruction, with no warning.
 

@@ -1,5 +1,7 @@
 # The batch proof ignored `done`, named values and scales
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. A model with right plans and reversed `done` ended 60 tasks in 25 s on
 another robot's answer. By the code, a wrong turn also hid beside speeds in mm/s, which a test then confirmed.
 

@@ -1,5 +1,7 @@
 # A sampling model's swapped rows drove
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. With noise of 0.1 on each value, a model that reversed its plans drove
 a quarter of all ticks wrongly, and `--check` said that the echo showed their order.
 

@@ -1,5 +1,7 @@
 # A model caught mixing rows was retried until it passed
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. After a failed trial, later ones drew rows with one instruction, and
 passed. A fifth of all moving ticks then turned wrongly.
 

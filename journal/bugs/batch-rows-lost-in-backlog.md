@@ -1,5 +1,7 @@
 # A server loses rows of a batch, or starts without them
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing the wire. With packets that came singly, a quarter of requests were thrown away. Behind a
 100 Mbit/s link, batches of 50 kB frames never formed.
 

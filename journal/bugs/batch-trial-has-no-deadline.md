@@ -1,5 +1,7 @@
 # A batch trial had no deadline
 
+Area: batches. Status: fixed.
+
 **Found by** a model checking a fleet's recovery.
 
 **How it showed.** A slow trial held a slot for 10 s, where a real call would have been given up.

@@ -1,5 +1,7 @@
 # A batch trial had no deadline
 
+Area: batches. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises, from the known issues. The outside check's mixed
 fleet 19450080 recovered in 8.2 s, against 3, while one server spent 10 s in a trial.
 

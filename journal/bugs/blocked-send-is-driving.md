@@ -1,5 +1,7 @@
 # A robot whose base blocked was driving under a green verdict
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the fixes to status.
 
 **How it showed:** The base's `send()` never returned. The robot stood for good, and status said that it

@@ -1,5 +1,7 @@
 # The brake after a lost command could speed a timeout base up
 
+Area: bases. Status: fixed.
+
 **Found by** a model reading the guard.
 
 **How it showed.** With `max_accel = 9` and `brake = 4`, a lost command adds 0.18 m/s and the brake takes off 0.08. The

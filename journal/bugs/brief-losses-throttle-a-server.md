@@ -1,5 +1,7 @@
 # Loss that came in short runs throttled the link to a server
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the wire. With 1% of packets lost, five at a time, eight robots fell from 1.00 m/s to 0.33.
 Release 0.3.0 kept 0.93.
 

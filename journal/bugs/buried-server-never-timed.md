@@ -1,5 +1,7 @@
 # A quick server that was filed with slower ones was never called again
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** The one server that was quick enough for a robot with a slow camera took as long as the rest for 6 s, while

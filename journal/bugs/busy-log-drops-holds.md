@@ -1,5 +1,7 @@
 # On a sound disk, a busy log dropped holds and speed limits
 
+Area: logs. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** A standing robot whose software changed its limit at 50 Hz logged 452 of 500 limits, and 18 of 20

@@ -1,5 +1,7 @@
 # A canary behind one URL kept batches from being proved
 
+Area: batches. Status: fixed.
+
 **Found by** a model trying public bug reports. With a tenth of the replies from version 2, the fleet fell from 3.0 to
 1.4 m/s.
 

@@ -1,5 +1,7 @@
 # A cancel that carried the task's instruction was ignored
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** It was answered `accepted`, and the robot drove on.

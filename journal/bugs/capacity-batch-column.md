@@ -1,5 +1,7 @@
 # One batch size over 64 made every batch's time pass for one frame's
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **Showed.** A sweep of sizes 1 to 128 under the heading `batch` needed 19 servers, and without its last row 1.

@@ -1,5 +1,7 @@
 # Capacity measured a fleet's start, and sampled faults of relays wrongly
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With servers that compile, it read 69% low. A fault of one relay in four struck a sample's only

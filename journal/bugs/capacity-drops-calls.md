@@ -1,5 +1,7 @@
 # `leash capacity` left failed and slow calls out in silence
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing status, metrics and capacity.
 
 **Showed.** Four files of 60 calls were each read as 30, with no remark: one began with `timeout`, one had `""` cells,

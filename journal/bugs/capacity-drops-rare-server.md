@@ -1,5 +1,7 @@
 # `leash capacity` left a pool's one fast server out of its sample
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **Showed.** For 199 servers of 400 ms and one of 40 ms that batches, it read 15% over a simulation of the whole fleet.

@@ -1,6 +1,6 @@
 # `leash capacity` named one round trip, and answered for another
 
-Area: capacity. Status: fixed.
+Area: lab. Status: fixed.
 
 **Found by** a model that gave `--round-trip 100` with `scenarios/far/b-rtt-030.toml`. A pool saved by an earlier `--round-trip` has the same kind of fault.
 

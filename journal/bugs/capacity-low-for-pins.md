@@ -1,5 +1,7 @@
 # `leash capacity` read 17% low for pinned groups
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing status, metrics and capacity.
 
 **Showed.** For ten groups with a version each, it gave 2,049 m where the whole fleet drove 2,470.

@@ -1,5 +1,7 @@
 # Capacity misread three kinds of latency file
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A quoted `"200,627"` beside `"199,3"` was 200 s. `startTimeMs` was taken for the latency. `StDev`

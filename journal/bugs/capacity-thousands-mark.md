@@ -1,5 +1,7 @@
 # `leash capacity` read 1.250 ms as 1.25 ms
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **Showed.** In a semicolon file with thousands marks, the 20 slowest of 60 calls became the fastest. It said 1 server

@@ -1,5 +1,7 @@
 # `leash capacity` gave the answer for 1,500 ms under the heading 500 ms
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing status, metrics and capacity.
 
 **Showed.** With the expiry in a group's own `limits`, it said that 4 servers would do where 42 are needed.

@@ -1,5 +1,7 @@
 # A robot whose task changed often took three times its share
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the mend of [its starving](new-instruction-loses-place.md).
 
 **Showed.** Four of twelve robots on one slot got a new task twice a second. They had 36 calls each, and the other eight

@@ -1,5 +1,7 @@
 # The trials of failing robots filled a pool, and a sound robot stood
 
+Area: blame. Status: fixed.
+
 **Found by** a model reviewing the fixes to trials. On four slots of a 200 ms model, 24 robots got plans over their limits. The one sound
 robot fell from 1.00 m/s to none, for good.
 

@@ -1,6 +1,6 @@
 # An order from a wrong clock was ignored, however long it was repeated
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the dating of ROS orders.
 

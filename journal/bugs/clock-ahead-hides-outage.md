@@ -1,6 +1,6 @@
 # A clock that was ahead hid an outage
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the dating of ROS orders.
 

@@ -1,6 +1,6 @@
 # After the wall clock stepped back, a leased stop node's death went unseen
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the ROS bridge.
 

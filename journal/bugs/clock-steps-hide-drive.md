@@ -1,5 +1,7 @@
 # Two clock steps in one segment hid the drive between them
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** `log at` and a windowed export found nothing at times that the whole export listed.

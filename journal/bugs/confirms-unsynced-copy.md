@@ -1,5 +1,7 @@
 # The archive confirmed files that it had never synced
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** A backlog was copied into the archive with `cp`. The archive confirmed it, the robot deleted its

@@ -1,6 +1,6 @@
 # A copy of a driving robot's log said "no record" of what came after it
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model attacking the fix for copies.
 

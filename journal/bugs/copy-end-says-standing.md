@@ -1,6 +1,6 @@
 # Just after a copy's end, `log at` said that a driving robot stood
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model checking a record of commands against the logs.
 

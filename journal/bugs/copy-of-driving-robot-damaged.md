@@ -1,6 +1,6 @@
 # `verify` called a sound copy of a driving robot's log damaged
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model attacking the fix for a boot's lost end.
 

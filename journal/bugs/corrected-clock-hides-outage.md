@@ -1,5 +1,7 @@
 # A clock that was put right in an outage hid that outage
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** A repeater changed its word in an outage, and its clock then stepped back 5 s. The word lifted a

@@ -1,5 +1,7 @@
 # A robot in a crash loop was well
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the fixes to status.
 
 **How it showed:** Its program died before its first plan, and was restarted each second. It never moved, and

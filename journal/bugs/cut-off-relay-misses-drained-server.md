@@ -1,5 +1,7 @@
 # A relay that was cut off while a server drained missed it for an hour
 
+Area: status. Status: fixed.
+
 **Found by** a model fixing status. A watcher of all relays knew better, but that relay's own page and metrics called the server dead.
 
 **Cause.** Only the server told of its drain.

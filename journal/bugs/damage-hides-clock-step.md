@@ -1,5 +1,7 @@
 # Damage that erased a step of the clock made a drive pass for no record
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs, with a damage trial.
 
 **How it showed.** The clock had been an hour ahead for a while, in a boot's last segment. With that stretch damaged,

@@ -1,5 +1,7 @@
 # A holed JPEG spoilt every frame that carried it as a past one
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing servers and models. With 15 frames and one hole a second, the robot never moved.
 
 **Cause.** The robot counted blocks only if a frame ended badly, and the server refused the whole observation.

@@ -1,5 +1,7 @@
 # Addresses of long-gone relays crowded out the live one
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing relays and failover.
 
 **How it showed.** After 40 replacements of a spare, a restart of the steering relay cost 7.5 to 12.7 s. It now costs

@@ -1,5 +1,7 @@
 # A report charged almost nothing for robots that were down
 
+Area: lab. Status: replaced by [fault-costs.md](../fault-costs.md).
+
 **Found by** a model testing the pages.
 
 **How it showed.** Killing 20 robots for 30 s lost 592 m, and the report said 12. A fault with `at_step` was not listed,

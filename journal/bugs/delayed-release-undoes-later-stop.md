@@ -1,5 +1,7 @@
 # A release that the radio delayed lifted a later stop
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A release was sent into a dead link, and a person then stopped the robot. When the link returned,

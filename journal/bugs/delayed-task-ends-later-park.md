@@ -1,5 +1,7 @@
 # A task that the radio delayed ended a later park
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** The task was sent 2 s before a person parked the robot, which then drove 3 m on it.

@@ -1,6 +1,6 @@
 # A wrong clock hid deleted drives and a lost boot
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model testing the logs, with random histories.
 

@@ -1,5 +1,7 @@
 # A silent name server froze a watcher on its last verdict
 
+Area: status. Status: fixed.
+
 **Found by** a model testing status and alerts.
 
 **How it showed.** `/status.json` said `well` for 30 s after the only server had died.

@@ -1,5 +1,7 @@
 # The order of `done` was shown at only one place of a batch
 
+Area: batches. Status: fixed.
+
 **Found by** a model attacking these fixes. A model that swapped the `done` of two rows passed its retest, and ended
 seven other robots' tasks.
 

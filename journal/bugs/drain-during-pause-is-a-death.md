@@ -1,5 +1,7 @@
 # A server that drained while a relay was paused was called dead
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the fixes to status.
 
 **How it showed:** The standby relay was paused for 3 s, and a server drained meanwhile. Status then gave a

@@ -47,6 +47,38 @@ Of the search's seeds 7000 to 8199, four fail, and none has been traced. 7401 an
 Since the search draws bases and holds, a seed gives another fleet. Seeds 7110, 7336, 7401, 7622 and 830083 then passed, which mends nothing:
 their fleets can still be had from `leash sim --replay` at 789b00b. The script has seeds that fail now. So do 9070, and 882180 for `useless-servers`.
 
+## 3,000 new seeds
+
+Seeds 41000000 to 41002999 were run at b9fe3438, and 23 of their 5,250 trials failed.
+
+| seeds, less 41000000 | showed | cause |
+| --- | --- | --- |
+| 64, 540, 1849, 2039, 2474, 2569, 2735 | A command did not follow from its plan. | The audit's rounding, on a slowed plan's tight curve. The first two were traced, and all pass since it was mended. |
+| 1848 | A hold was ignored. | The judge's. The hold was lifted 53 µs into a tick, before that tick's command. |
+| 334 | Two of five robots drove 2 s after a spell of delay. | As for 3310571. |
+| 395 | Pinned robots stood for 2 s after their 65 servers had mended. | The servers had been slow from the start. One that was never of use is probed once in 12 calls' time, here 5.6 s. |
+| 137, 1697, 2794 | Lasting slowness. | Not traced. |
+| 896, 2272 | Robots whose limits the model exceeds cost the rest 13%. | Not traced. |
+| 1528, 1752, 1816, 2392, 2488, 2616, 2808, 2904 | Allowing batches cost 7 to 28%. | Not traced. The three that were read have one to seven slots, as for [trials of unused batches](trials-of-unused-batches.md). |
+
+Three mends were tried, and none was kept.
+
+- **Undo a jam.** Once frames no longer queued, the room went straight back to what had crossed before. That passed 334, but not 3310571, whose delay came before any load.
+  It would also jam a radio whose rate has really fallen once more.
+- **Probe more often while robots lack servers.** In 395, five robots drove in time, where it had been three. That still fails.
+- **Prove a restarted server's batches sooner.** In `scenarios/batching.toml`, half of the servers were killed for 10 s. The table has the fleet's speed in m/s on one seed, where it settles at about 220.
+
+| seconds after their return | 5 | 7 | 9 | 11 |
+| --- | --- | --- | --- | --- |
+| as it is | 144 | 186 | 198 | 194 |
+| servers join at once if the pool is short | 145 | 163 | 171 | 191 |
+| that, and trials follow each other with no pause | 137 | 170 | 197 | 214 |
+| four real frames before the last trial, and not 16 | 154 | 181 | 187 | 205 |
+| the sound servers' bookings are not cut meanwhile | 119 | 155 | 220 | 211 |
+| that, with the first two | 111 | 206 | 202 | 222 |
+
+Proving 15 sizes takes this model 3.4 s of calls, and a robot then needs about 1 s for a plan and its speed. So 90% after 5 s leaves 0.6 s for all else, unless sizes go unproved.
+
 ## Two that an earlier prototype of the blend seemed to cause
 
 Seeds 636 and 821 of 0.4.0's search showed lasting slowness with that prototype. Each fleet was then run on 40 seeds, with and without its faults.

@@ -1,5 +1,7 @@
 # Some dropped packets were in no metric
 
+Area: status. Status: fixed.
+
 **Found by:** a model checking the documents against the code.
 
 **How it showed:** The manual says that whatever is over a limit is counted. Bursts that found the outbox

@@ -1,5 +1,7 @@
 # `log at` blamed stops on what came later
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs, and a model working a shift as a new user.
 
 **How it showed.** A button pressed during an eased stop was named as its cause. A finished route's stop was blamed on

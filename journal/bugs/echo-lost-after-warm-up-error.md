@@ -1,5 +1,7 @@
 # One passing error in a warm-up turned the echo off
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. Swapped replies then drove 500 ticks, with nothing logged.
 
 **Cause.** Any error was taken for a refusal of the id.

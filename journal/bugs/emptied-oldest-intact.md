@@ -1,5 +1,7 @@
 # A log whose oldest segment was emptied was called intact
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** 200 of 314 commands were lost, and every reader exited with 0.

@@ -1,5 +1,7 @@
 # A start that wrote nothing made `log at` invent a repeated time
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** One moment got two answers, and `--image` failed.

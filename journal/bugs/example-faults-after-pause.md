@@ -1,5 +1,7 @@
 # The C++ example got a lasting base fault from a pause
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** After a pause of one second at 0.8 m/s, 13 of 32 robots halted for a base that ran too fast.

@@ -1,5 +1,7 @@
 # An exception in a status page would end the relay
 
+Area: status. Status: fixed.
+
 **Found by:** a model reading the code.
 
 **How it showed:** One such exception, after a long pause, had aborted a relay. Any other would have too.

@@ -1,5 +1,7 @@
 # exit() lost task ends, and hung if a listener called it
 
+Area: library. Status: fixed.
+
 **Found by** a model reviewing these fixes.
 
 **How it showed.** 3 of 20 ends were heard after `exit()`. With a global Robot, `exit()` from `on_task_end` waited for

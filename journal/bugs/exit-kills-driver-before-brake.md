@@ -1,5 +1,7 @@
 # Python's exit ended a motor driver in a daemon process before the brake
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** The last commands to reach the motors were all 0.8 m/s. A worker's listener also lost the task ends

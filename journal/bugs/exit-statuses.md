@@ -1,5 +1,7 @@
 # Documented exit statuses of 2 were something else
 
+Area: building. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The audit of a run whose logs had not been copied exited with 1, and one whose scenario had been

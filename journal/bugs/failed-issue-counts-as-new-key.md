@@ -1,5 +1,7 @@
 # A failed `issue` counted as a new key
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** `issue --out` into a missing folder failed. `retire` then passed, and locked the robot out.

@@ -1,5 +1,7 @@
 # A failover reset a local stop's age
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** A stop of over a minute went back from a fault to a warning when its robots changed relay.

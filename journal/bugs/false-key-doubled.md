@@ -1,5 +1,7 @@
 # A relay's pause and a restart gave a false doubled key
 
+Area: keys. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** Robots restarted while their relay was frozen. For 30 s the watcher said that two robots

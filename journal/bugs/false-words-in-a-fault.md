@@ -1,5 +1,7 @@
 # The header said false things while a fault began or ended
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the live page.
 
 **How it showed:** A dead relay was "up" for 3 s. A relay that woke called all servers dead. Robots "took

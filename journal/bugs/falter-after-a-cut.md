@@ -1,6 +1,6 @@
 # A real fleet faltered three seconds after a failover
 
-Area: failover. Status: fixed.
+Area: relay choice. Status: fixed.
 
 **Found by** a model measuring [fewer heartbeats](../heartbeats.md). In two cuts of nine, 64 real robots on one busy machine failed over as
 usual, and nearly all stopped three seconds later. Those runs refused 73 to 106 plans as `missed_tick`, against under 20.

@@ -1,5 +1,7 @@
 # A very fast camera wraps the robot's table of frames
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the wire. At 400 frames a second every plan of a 330 ms model was refused as
 `unknown_frame`, and status blamed the model.
 

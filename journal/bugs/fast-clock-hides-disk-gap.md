@@ -1,5 +1,7 @@
 # A clock that was ahead in a disk's last boot hid the time between two disks
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the last fixes to the logs.
 
 **How it showed.** A board's last archived boot had its clock an hour ahead. It drove once more with the archive down, and was

@@ -1,5 +1,7 @@
 # One faster server, added to a short pool, made the fleet drive less far
 
+Area: pacing. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **Showed.** In the simulator, 100 robots on 100 slots of a 400 ms model drove 445 m, and 322 m with one more server of

@@ -1,5 +1,7 @@
 # A short stall or a slow link voided a plan's first command
 
+Area: bases. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known, and the audits excused it.
 
 **How it showed.** At expiry 1,500, a pause of 3 ms or a steady link of 2.6 ms cost a tick and a full stop.

@@ -1,5 +1,7 @@
 # A task that was put `first` did not count as an order
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** An older task that the radio had delayed dropped it, and a node that repeated a park never parked

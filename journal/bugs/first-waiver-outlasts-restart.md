@@ -1,6 +1,6 @@
 # One `without` could outlast a restart
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the new rules of the ROS bridge.
 

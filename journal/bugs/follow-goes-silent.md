@@ -1,5 +1,7 @@
 # `log follow` went silent when the folder started again from 1
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** It printed nothing of a new drive, and kept running.

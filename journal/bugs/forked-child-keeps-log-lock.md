@@ -1,5 +1,7 @@
 # A forked worker kept the log's lock
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** After a close or a kill, a new Robot failed with "already has a writer" for as long as the worker

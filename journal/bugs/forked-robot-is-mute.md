@@ -1,5 +1,7 @@
 # A forked worker's Robot said nothing, if its parent had had one
 
+Area: library. Status: fixed.
+
 **Found by** a model reviewing these fixes.
 
 **How it showed.** The worker's robot halted, and its console stayed empty.

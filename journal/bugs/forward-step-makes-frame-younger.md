@@ -1,5 +1,7 @@
 # A forward step of the wall clock made a frame look younger
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A camera stamped "now, less the time since exposure". After 15 of 20 steps, the robot started on

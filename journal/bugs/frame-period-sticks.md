@@ -1,5 +1,7 @@
 # Frames that come close together make the camera seem fast
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the wire: two pictures stamped 3 µs apart cost a robot a quarter of its share until it
 restarted. A model trying public bug reports found that a camera whose frames come in pairs lost 40% of its metres.
 

@@ -1,5 +1,7 @@
 # On a disk that was already full, the ring gave up nothing
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** The robot stood for good beside 3 MB of old images.

@@ -1,5 +1,7 @@
 # A full pty blocked the motor loop for good
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** Ten seconds after its reader hung, the tick thread slept in `write`, and `close()` never returned. On a

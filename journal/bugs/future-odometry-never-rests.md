@@ -1,5 +1,7 @@
 # In Python, odometry that was stamped ahead never showed rest
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** With a controller's clock 2 ms ahead, the robot never commanded anything.

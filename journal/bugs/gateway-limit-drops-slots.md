@@ -1,5 +1,7 @@
 # A rate limit took the server out of the pool, and its retries kept it out
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. Behind a limit of six requests a second, the fleet drove 0.2 m
 in 25 s.
 

@@ -1,5 +1,7 @@
 # A Robot in a global crashed in mid-brake at exit
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** With one relay down, half of 24 robots aborted in their destructor, at up to 0.72 m/s, with no

@@ -1,5 +1,7 @@
 # A server with no `[model.goal]` threw a task's goal away
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. In a mixed pool, 80 of 132 plans were made without the goal,
 and drove.
 

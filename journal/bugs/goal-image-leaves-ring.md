@@ -1,5 +1,7 @@
 # A long task's goal image dropped out of the ring
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** Once the ring had turned, `--image` wrote the frame and no goal, and said nothing.

@@ -1,5 +1,7 @@
 # Readers ignored the good copy that the archive had confirmed
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With a damaged file and a good one of the same segment, an export gave 191 of 311 commands. With a

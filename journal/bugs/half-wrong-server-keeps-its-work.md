@@ -1,5 +1,7 @@
 # A quick server that failed half of its calls kept most of the work
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the new rules of blame.
 
 **Showed.** Beside three good servers that were ample, the fleet made 0.85 m/s of 1.00, and status said WELL.

@@ -1,5 +1,7 @@
 # A log that was copied into a new archive folder read as damaged
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs, with random histories.
 
 **How it showed.** Once the robot's new disk had sent a segment, `verify` said that the old one had written on, and its

@@ -1,6 +1,6 @@
 # After a board was copied in by hand, its archive took all later time for no record
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model testing the logs, with random histories.
 

@@ -1,5 +1,7 @@
 # A repeated stop by hand passed for a dead stop node's successor
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** The only stop node died. A person sent true at 10 Hz, ended that and released `stop`, and the

@@ -1,5 +1,7 @@
 # A link of 0.1 to 3 ms made the loop skip ticks
 
+Area: bases. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** With no stall, ticks slid through their periods in each ramp until a command was late: 22 gaps in

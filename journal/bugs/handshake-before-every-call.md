@@ -1,5 +1,7 @@
 # On a busy server, each frame waited for its connection
 
+Area: models. Status: fixed.
+
 **Found by** a model attacking these fixes. A model with no echo, 30 ms away, drove a third of the metres of 0.3.0. It
 was never released.
 

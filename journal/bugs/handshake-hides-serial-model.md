@@ -1,5 +1,7 @@
 # A serial openpi model with two slots drove a quarter as far
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. It was never released.
 
 **How it showed.** The model named its version only in its metadata, and had `slots = 2`. Eight robots drove 21 to 24 m

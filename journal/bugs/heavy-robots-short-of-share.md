@@ -1,5 +1,7 @@
 # Heavy robots got 0.85 of their share
 
+Area: pacing. Status: fixed.
+
 **Found by** a model checking the tests that the new ticks changed.
 
 **Showed.** In the simulator, robots of weight 3 on a short pool fell from 0.885 of their share to 0.849, in the mean of

@@ -1,5 +1,7 @@
 # After a crash, a repeated hold could become a stop by hand
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** The robot stood until a release, though nobody had stopped it.

@@ -1,5 +1,7 @@
 # A hold that was sent during a pause was lost behind images
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a 4 s pause, the robot drove 1.2 m before the hold was sent again.

@@ -1,5 +1,7 @@
 # Holds were counted as local stops
 
+Area: status. Status: fixed.
+
 **Found by** a model working a shift as a new user.
 
 **How it showed.** 201 of 226 refusals were `local_stop`, in a fleet where nobody pressed one.

@@ -1,5 +1,7 @@
 # Short holds turned a fleet with no plans green
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the fixes to status.
 
 **How it showed:** No robot got a plan. A hold of 0.3 s every 2.3 s changed the verdict from a fault to well.

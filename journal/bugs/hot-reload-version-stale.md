@@ -1,5 +1,7 @@
 # An uncalled server kept a false version for ever
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. After a rollback, robots pinned to the old version never drove again.
 
 **Cause.** Only a call showed the version, and relays sent none to a version that nobody wanted.

@@ -1,5 +1,7 @@
 # A server called its frozen model ready again
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. With idle connections, it left the pool at 10 s and came back at 20 s.
 
 **Cause.** Open connections were taken for a sound model.

@@ -1,5 +1,7 @@
 # One infinite odometry reading latched a false base fault
 
+Area: bases. Status: fixed.
+
 **Found by** a model trying public bug reports.
 
 **Showed.** One reading of infinite speed, from sound wheels, halted the robot until a person cleared it.

@@ -1,5 +1,7 @@
 # A robot whose plans were all invalid cost the others metres
 
+Area: blame. Status: fixed.
+
 **Found by** the search: `leash sim --replay 24 --property late-robots --out DIR`.
 
 **Showed.** Beside one robot whose limits the model exceeds, five robots on four slots drove 90.5% as far. The limit is 95%.

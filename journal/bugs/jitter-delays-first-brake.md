@@ -1,5 +1,7 @@
 # Jitter put a brake's first command past the expiry
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** A lease's last command left 2 ms late, and the brake came 0.8 ms after the expiry. The outside judge

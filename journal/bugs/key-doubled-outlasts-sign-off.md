@@ -1,5 +1,7 @@
 # `key_doubled` stood for an hour after both robots had signed off
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** Status exited with 5 while no robot ran.

@@ -1,5 +1,7 @@
 # `leash keys` told the operator to update relays only
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** An operator did what `revoke` printed, and the archive went on taking the revoked key's segments.

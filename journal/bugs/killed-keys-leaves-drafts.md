@@ -1,5 +1,7 @@
 # A killed `leash keys` left drafts that hold secrets
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** By reading: a signal between a draft's creation and its rename left a copy of the keyring or key,

@@ -1,5 +1,7 @@
 # With a drifting camera, a pause of 14 ms cost a tick
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** Twenty such pauses each skipped a tick and stopped the robot.

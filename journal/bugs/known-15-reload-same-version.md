@@ -1,5 +1,7 @@
 # A reload under the same version mixed rows unseen
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models, from the known issues. A model that began to reverse its rows drove
 6,435 ticks wrongly in 28 s.
 

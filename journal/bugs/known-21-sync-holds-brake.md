@@ -1,5 +1,7 @@
 # A slow sync held back the brake
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** With syncs of 1 to 14 ms, 19 of 669 commands of a brake were kept for up to 27.7 ms.

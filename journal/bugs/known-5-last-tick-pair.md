@@ -1,5 +1,7 @@
 # The brake came too soon after a lease's late last command
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** After a pause of 2 ms before a lease's last write, a whole step of the brake followed 18.1 ms

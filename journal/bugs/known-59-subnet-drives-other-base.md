@@ -1,5 +1,7 @@
 # With subnet discovery, a robot drove another's base
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** On domain 0 with no namespace, the other base was driven 3.9 m in 8 s.

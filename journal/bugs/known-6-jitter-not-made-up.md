@@ -1,5 +1,7 @@
 # After a stall, the next step of a ramp came too soon
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** By 2.2 ms after a pause of 2 ms, and by 8.4 ms after one of 8.

@@ -1,5 +1,7 @@
 # After a lease the wheels dipped and were sped up again
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** A pause of 17 ms let the base brake from 0.300 to 0.233 m/s. An eased stop then told it 0.297.

@@ -1,6 +1,6 @@
 # Without real-time priority, a busy host missed ticks
 
-Area: robots. Status: fixed.
+Area: library. Status: fixed.
 
 **Found by** a model checking a fleet's record against the promises. It was known.
 

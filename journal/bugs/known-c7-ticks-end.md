@@ -1,5 +1,7 @@
 # Enough freezes behind a held-up control thread ended the ticks
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It was known.
 
 **How it showed.** With that thread stopped, no command came after the 248th pause.

@@ -1,5 +1,7 @@
 # Large frames came too late on a long path with a short queue
 
+Area: networks. Status: fixed.
+
 **Found by** a model drawing links to test frames in parts. With 250 kB frames, 100 Mbit/s, 50 ms and a queue of 20
 packets, the robot never drove. With 5% loss on a long path, large frames were late whatever the queue.
 

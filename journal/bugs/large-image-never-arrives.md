@@ -1,5 +1,7 @@
 # A large frame or goal image never arrives
 
+Area: networks. Status: fixed.
+
 **Found by** a model trying public bug reports, and a model testing the wire. The robot stood for good, and sent up to
 20 Mbit/s, if the image was longer than a queue on its path, if marked heartbeats overtook it under WMM, or if it held
 up heartbeats until its link ended. Under fair queueing it failed over again and again. Status blamed the servers.

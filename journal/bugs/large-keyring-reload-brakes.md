@@ -1,5 +1,7 @@
 # Reloading a large keyring braked the fleet
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With 30,000 nodes, 13 of 24 robots slowed during reloads. A slow disk did the same with any

@@ -1,5 +1,7 @@
 # Damage to a boot's last segment passed for a power cut
 
+Area: logs. Status: fixed.
+
 **Found by** the project's own journal, and measured by a model testing the logs.
 
 **How it showed.** 64 of 511 damaged copies of real logs lost commands, and readers exited with 0. An archive also

@@ -1,5 +1,7 @@
 # A clean exit did not repeat a last zero that was lost
 
+Area: library. Status: fixed.
+
 **Found by** a model reading the motor loop, and by the day's test on a machine that stalled.
 
 **How it showed.** The log confirmed a last zero that may never have left, so a timeout base kept the command before it.

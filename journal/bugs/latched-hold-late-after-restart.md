@@ -1,5 +1,7 @@
 # A hold did not keep the robot still across a restart
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** The robot drove up to 1.6 m before the node that held it was found.

@@ -1,5 +1,7 @@
 # Late commands never reached status or the alert
 
+Area: status. Status: fixed.
+
 **Found by** a model testing what operators see.
 
 **How it showed.** A port stalled five times. The log had five missed ticks, and status none.

@@ -1,6 +1,6 @@
 # A late tick on a slow link carried a plan past its age limits
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model that held P1 to the 12 ms that P3 allows the link of a base that only knows a timeout.
 

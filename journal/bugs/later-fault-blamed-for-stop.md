@@ -1,5 +1,7 @@
 # `log at` blamed a relay that failed only after the stop
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** A slow model stopped the robot, the relay was paused 0.3 s later, and the cause read "no relay

@@ -1,5 +1,7 @@
 # `log at` blamed a stop on a fault that began just after it
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the logs' fixes.
 
 **How it showed.** A lease ran out, the disk filled 40 ms later, and the disk was given as the cause.

@@ -1,6 +1,6 @@
 # A stop node that repeated under a lease was never missed when it hung
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the ROS bridge.
 

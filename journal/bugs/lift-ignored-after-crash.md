@@ -1,5 +1,7 @@
 # After a crash, a limit's own publisher could not lift it
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A publisher changed its limit five times in 3 s. After a SIGKILL, its 0 was taken for a repeat.

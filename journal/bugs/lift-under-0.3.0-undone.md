@@ -1,5 +1,7 @@
 # A restraint that was lifted under 0.3.0 came back at the next upgrade
 
+Area: orders. Status: fixed.
+
 **Found by** a model attacking the second copy of restraints.
 
 **How it showed.** A robot went back to 0.3.0, had its limit of zero lifted, and drove. Upgraded again, it stood.

@@ -1,5 +1,7 @@
 # After a move or a restore, the saved limit was late or zero
 
+Area: orders. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** With a lifted limit's file moved away, the next limit was saved a second late, and a kill lost it.

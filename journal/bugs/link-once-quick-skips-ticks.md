@@ -1,5 +1,7 @@
 # A link that was now and then quick lost a tick in each full stop
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** The link took 2.7 ms, and 0.1 for one command in fifty. Each step of a brake then waited 1.7 ms

@@ -1,5 +1,7 @@
 # A listener's exit() cut short the brake of another exit()
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** The main thread exited at 0.8 m/s. That dropped the task, whose listener exited too, and the process

@@ -1,6 +1,6 @@
 # A loaded robot took 0.53 s to stop, and Leash said that all was well
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model that drove an 80 kg body with weak motors in a physics engine.
 

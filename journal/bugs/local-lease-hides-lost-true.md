@@ -1,6 +1,6 @@
 # A lease on the robot's computer hid a lost true
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing ROS stops.
 

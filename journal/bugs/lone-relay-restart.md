@@ -1,5 +1,7 @@
 # A lone relay's restart cost up to 2.19 s
 
+Area: networks. Status: fixed.
+
 **Found by** a model judging drawn fleets from outside.
 
 **How it showed.** The relay restarted in 30 ms, and the fleet drove again after 1.5 to 2.19 s, against a bound of 2.

@@ -1,6 +1,6 @@
 # A lone robot was called short of air
 
-Area: radios. Status: fixed.
+Area: radio. Status: fixed.
 
 **Found by** a model testing large frames on a real 40 Mbit/s link. One robot used a sixth of it. Status said that the robot took turns, with 6% of
 the air that it needed, and it drove at 0.39 m/s. With a relay of 0.4.0 it drove at 0.5.

@@ -1,5 +1,7 @@
 # A long pause in a clean exit dropped the rest of the log
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** A robot that was paused for 2.5 s in its exit's brake logged no brake, freeze or end. The audit then passed it.

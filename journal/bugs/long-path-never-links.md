@@ -1,5 +1,7 @@
 # On a round trip of over 300 ms, a robot could never link
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing relays on real paths.
 
 **How it showed.** A robot that drove at full speed on a 330 ms path had no link 25 s after its relay's restart, and

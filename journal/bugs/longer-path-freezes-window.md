@@ -1,5 +1,7 @@
 # A busy link to a server stayed narrow once its path grew longer
 
+Area: networks. Status: fixed.
+
 **Found by** a model drawing links, after the fix for [full links](full-server-link-moves-fleet.md). With 40 ms more of round trip, eight robots
 fell to 0.51 m/s for good.
 

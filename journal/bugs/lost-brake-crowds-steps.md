@@ -1,6 +1,6 @@
 # After a lost command of a brake, an uneven link crowded later steps
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 

@@ -1,5 +1,7 @@
 # Each lost command of a brake cost the stop a tick
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** A base with a timeout of 100 ms lost four commands of a stop from 0.8 m/s. Nothing was paused, and it

@@ -1,6 +1,6 @@
 # A lost command, a stall and a freeze in one stop took it past 300 ms
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 

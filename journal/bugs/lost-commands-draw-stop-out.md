@@ -1,5 +1,7 @@
 # Shortened steps after lost commands sped a base up, or drew its stop out
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the latest fixes, and the property test.
 
 **How it showed.** After one lost command of a rise, a stop began at 0.16 m/s from 0.15. With every second command lost,

@@ -1,5 +1,7 @@
 # One lost datagram made a server's clean stop a fault
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the operator's tools.
 
 **How it showed:** An idle server exited on SIGTERM, and was called dead.

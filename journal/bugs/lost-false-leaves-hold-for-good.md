@@ -1,5 +1,7 @@
 # A hold that was lifted during a pause stood for good
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** The best-effort reader got the true late, and lost the false.

@@ -1,5 +1,7 @@
 # A model's computer that died in a warm-up cost two minutes
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** The robot stood for 120 s after the model was back.

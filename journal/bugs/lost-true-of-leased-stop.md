@@ -1,6 +1,6 @@
 # One lost packet let the robot drive for 3 s through a pressed stop
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model checking the ROS bridge against its promises.
 

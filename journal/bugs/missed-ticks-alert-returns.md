@@ -1,5 +1,7 @@
 # The missed-ticks alert came back after a lost scrape
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** A relay was down for one scrape. Fifteen minutes later the critical alert fired for old

@@ -1,5 +1,7 @@
 # A robot that a broken server had failed stood long after, on a full pool
 
+Area: blame. Status: fixed.
+
 **Found by** the simulator's search, at seed 960004. One of two robots still stood 11 s after a server had ceased to plan wrongly.
 
 **Cause.** That server had failed it four times, so it got only trials. On a full pool those come every 15 s, and one that found no

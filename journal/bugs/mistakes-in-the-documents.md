@@ -1,5 +1,7 @@
 # The documents disagreed with the product, and with each other
 
+Area: building. Status: fixed.
+
 **Found by** a model working a shift as a new user, and one listing the promises.
 
 **How it showed.** Twelve small mistakes, and sixteen pairs of statements that disagreed. Among them: ranges that were

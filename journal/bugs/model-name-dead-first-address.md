@@ -1,5 +1,7 @@
 # A model whose name's first address was silent was never reached
 
+Area: models. Status: fixed.
+
 **Found by** a model trying public bug reports. The server never joined.
 
 **Cause.** The first address used up all of `timeout_s`, on each try.

@@ -1,5 +1,7 @@
 # A pause of the model was held against the robots that were in turn
 
+Area: blame. Status: fixed.
+
 **Found by** a model attacking [the limit on robots whose calls hang](sometimes-slow-robot-takes-the-pool.md).
 
 **Showed.** After a pause of 9.5 s on a short pool, those robots stood for 18 to 30 s, and status blamed their frames.

@@ -1,5 +1,7 @@
 # One short pause of a model cost its server all slots but one
 
+Area: models. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. After a pause of 1.5 s, time on a plan fell from
 99% to 11%, for good.
 

@@ -1,5 +1,7 @@
 # Moving a stopped robot's log folder lifted its limit and stops
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** The robot came back at full speed, with no fault or hold.

@@ -1,5 +1,7 @@
 # Parts stand robots that bursts would have driven
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing [parts](../parts.md), before their release. After 2 s of lost large packets on a far
 server's path, the fleet stood 4 s more. On a radio with 18% of random loss, three robots of eight stood for good.
 

@@ -1,5 +1,7 @@
 # A robot whose instruction often changed never got a turn
 
+Area: pacing. Status: fixed.
+
 **Found by:** a model testing the relay.
 
 **How it showed:** One of eight robots on a short pool got a new instruction every 4 s. It drove 0 m in 65 s,

@@ -1,5 +1,7 @@
 # A Robot in a multiprocessing worker did not brake at its exit
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** The last command was 0.8 m/s, and the log had no clean end.

@@ -1,5 +1,7 @@
 # A robot with no plans was well for a minute, and never had a cause
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** One of two robots lost its large packets, or its camera fell 450 ms behind. It stood for 45

@@ -1,5 +1,7 @@
 # With no battery clock, a reboot struck real commands from the log
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** After a power cut in mid-plan and a start at the same uptime, 17 to 24 of 27 moving commands had no

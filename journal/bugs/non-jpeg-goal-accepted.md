@@ -1,5 +1,7 @@
 # A goal image that was no JPEG was accepted
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the clients and connectors. A PNG, or a JPEG cut inside its header, was queued, and the
 route hung on it.
 

@@ -1,5 +1,7 @@
 # A Notice that called the robot read freed memory
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** A slow Notice called `task_status()` during the destructor, and got garbage in 8 of 10 robots.

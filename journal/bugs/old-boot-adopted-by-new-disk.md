@@ -1,5 +1,7 @@
 # A pruned first boot of 0.3.0 was taken to follow a new disk's boot
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** An export gave the old boot after the new one, and said that its first records were missing.

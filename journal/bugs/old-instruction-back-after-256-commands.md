@@ -1,5 +1,7 @@
 # After 256 commands, a restart brought back the oldest latched instruction
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A parked robot drove off on it.

@@ -1,5 +1,7 @@
 # A restored key file handed a robot to the stolen relay
 
+Area: keys. Status: fixed.
+
 **Found by** a model reviewing these fixes.
 
 **How it showed.** After `retire`, a robot reloaded its old key from a backup. The stolen relay took it, the rightful

@@ -1,5 +1,7 @@
 # Pruning a swapped board's segments of 0.3.0 read as damage
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the logs' fixes.
 
 **How it showed.** A board's last boot reaches the archive only when the board is back, so it is listed after later

@@ -1,5 +1,7 @@
 # Odometry that could not be judged switched the base's check off
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** With stamps 2.5 s behind, a base ran at twice its commands for 11.7 m, with no halt and no word.

@@ -1,5 +1,7 @@
 # Three old faults of relays and links that no longer show
 
+Area: relay choice. Status: fixed.
+
 The journal recorded each on earlier code, with no retest. A model tried them again.
 
 | fault | how it was tried | result |

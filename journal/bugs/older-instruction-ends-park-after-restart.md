@@ -1,5 +1,7 @@
 # After a restart, an older instruction ended a later park
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A console latched an instruction during an outage. A person parked the robot, the bridge restarted,

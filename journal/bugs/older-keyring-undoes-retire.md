@@ -1,5 +1,7 @@
 # An older keyring undid `retire`
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The copy from just before `retire` readmitted a retired key, also across a restart. The set-up

@@ -1,5 +1,7 @@
 # After rediscovery, a publisher's older message replaced its last
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A latched false and then true ended as false after an address change. A limit and a park were

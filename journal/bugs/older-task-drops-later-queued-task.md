@@ -1,5 +1,7 @@
 # A delayed task dropped a later one that was queued
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** The robot drove on the older task.

@@ -1,5 +1,7 @@
 # A delayed task replaced a later one whose clock was behind
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** The robot drove on the older task.

@@ -1,5 +1,7 @@
 # One robot's bad instruction cost the others two thirds of their metres
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing servers and models. The model raised an exception on it, and closed that connection with no
 message.
 

@@ -1,5 +1,7 @@
 # One early stamp stalled the robot for a minute and a half
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a stamp that was 48 ms ahead, a robot with a 325 ms model drove 0.1 m in 8 s, not 3.9.

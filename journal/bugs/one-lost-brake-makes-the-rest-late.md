@@ -1,5 +1,7 @@
 # One lost command of a brake made all the rest late
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the motor loop with a timeout base.
 
 **How it showed.** Behind a link of 3 ms, one lost command or one pause of 20 ms was followed by four late commands and

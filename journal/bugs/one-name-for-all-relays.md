@@ -1,5 +1,7 @@
 # Only one address of a name was ever used
 
+Area: networks. Status: fixed.
+
 **Found by** models testing relays and the operator's tools.
 
 **How it showed.** Two relays under one name never found each other. A robot stayed with a name's first relay although

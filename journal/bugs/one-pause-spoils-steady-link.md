@@ -1,5 +1,7 @@
 # One pause made a robot on a steady link lose ticks long afterwards
 
+Area: bases. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** On a link of 4 ms, a pause of 19 ms was followed by lost ticks in 5 of 6 full stops.

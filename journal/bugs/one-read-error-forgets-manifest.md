@@ -1,5 +1,7 @@
 # One failed read made the archive drop a sound manifest
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** After one passing I/O error, a drive that was known to be lost became "no record", and the folder

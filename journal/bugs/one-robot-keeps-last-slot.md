@@ -1,5 +1,7 @@
 # One robot at a partitioned relay kept the only slot
 
+Area: pacing. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. Eleven robots fell from 1.00 to 0.08 m/s, with the
 slot 7% busy.
 

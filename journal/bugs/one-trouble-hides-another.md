@@ -1,5 +1,7 @@
 # A robot on its fallback hid its low disk
 
+Area: status. Status: fixed.
+
 **Found by:** a model reading the code.
 
 **How it showed:** The finding `disk_low` was missing while the robot had a worse trouble.

@@ -1,6 +1,6 @@
 # One waiver could forget a stop source for good
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing ROS stops.
 

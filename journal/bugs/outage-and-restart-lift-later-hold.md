@@ -1,5 +1,7 @@
 # With a restart in the outage, a repeater's older false lifted a later hold
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A console changed to false during an outage. A person held the robot, the bridge restarted, and it

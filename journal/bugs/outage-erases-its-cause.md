@@ -1,5 +1,7 @@
 # A long disk outage erased its own cause
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With the disk full and 256 records waiting, a local stop nine seconds later was blamed for the

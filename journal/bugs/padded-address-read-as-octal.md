@@ -1,5 +1,7 @@
 # A zero-padded IPv4 address was read as octal
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A relay told to listen on 127.000.000.010 bound 127.0.0.8. `10.0.7` and `[::0]` passed `--check`

@@ -1,5 +1,7 @@
 # A tapped robot was covered by its own panel
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the live page.
 
 **How it showed:** On a phone, a tap low on the floor opened the panel over the robot. The list of matches

@@ -1,5 +1,7 @@
 # After a restart, a park button's first press was ignored
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** The robot drove on at full speed, with no warning.

@@ -1,5 +1,7 @@
 # A park was taken for a repeat, and a repeat for news
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A second `ros2 topic pub` of an empty instruction did not park a robot on a `first` task. A

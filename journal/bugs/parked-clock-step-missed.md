@@ -1,5 +1,7 @@
 # A parked robot's log missed a clock step for a minute
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** A stop that was pressed ten seconds after the clock was set was dated a day early.

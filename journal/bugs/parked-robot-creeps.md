@@ -1,5 +1,7 @@
 # A parked robot stayed creeping
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** A robot crept in a slow spell and was parked. The warning stood long after the model had

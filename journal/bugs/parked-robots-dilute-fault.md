@@ -1,5 +1,7 @@
 # Parked robots made a fault a warning
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** With seven robots parked, a halt of both working ones was only a warning.

@@ -1,5 +1,7 @@
 # A robot that often parked never got a turn
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** On a short pool, a robot that was parked for 1.5 s in every 8 got almost no turns.

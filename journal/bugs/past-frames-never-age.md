@@ -1,5 +1,7 @@
 # Past frames never grew too old
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing servers and models. After a pause of the camera, plans rested on images 20 s old.
 
 **Cause.** The history had a least spacing, and no greatest.

@@ -1,5 +1,7 @@
 # A pause in the write of a brake command made the loop sleep on
 
+Area: guard. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises, in the new brake after a freeze.
 
 **How it showed.** With a timeout of 200 ms, a pause of 25 to 135 ms in `send()` during a stop was followed by 80 to 290 ms

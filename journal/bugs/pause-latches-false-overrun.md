@@ -1,5 +1,7 @@
 # A pause left a false fault of the base that only a person could clear
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** The program that read the encoders was paused for a second at 0.8 m/s. On waking, the robot halted

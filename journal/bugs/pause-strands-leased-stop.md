@@ -1,6 +1,6 @@
 # A short pause halted the robot for good, if its stop node relied on a lease
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the ROS bridge.
 

@@ -1,5 +1,7 @@
 # A Fast DDS node that was paused past its lease was never heard again
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a 23 s pause, its holds were ignored.

@@ -1,5 +1,7 @@
 # A server that resumes from a pause serves frames that are long dead
 
+Area: models. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises. It began 11 calls on frames up to 1.2 s old, each
 of which held a slot as it returned. No robot drove on them.
 

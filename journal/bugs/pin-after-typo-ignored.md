@@ -1,5 +1,7 @@
 # After a misspelt pin, the corrected one was ignored without a word
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** A rollback never took effect.

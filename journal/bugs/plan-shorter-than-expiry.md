@@ -1,5 +1,7 @@
 # With plans shorter than the expiry, a robot stopped after every plan
 
+Area: pacing. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **Showed.** With 0.8 s plans at expiry 1,500, a robot made 0.26 m/s beside 16 idle slots. At expiry 800 it made 1.00.

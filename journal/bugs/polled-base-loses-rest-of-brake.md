@@ -1,6 +1,6 @@
 # One late read in a stop left a descriptor's controller moving after 300 ms
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model testing the latest fixes. 0.3.0 has it too.
 

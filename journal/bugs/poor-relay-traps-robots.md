@@ -1,5 +1,7 @@
 # A poorly served relay sent its robots to one that they could not use
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model reviewing the fix for poorly served relays. With 15 ms more to the servers, and 150 ms from the
 robots to the standby, the fleet moved there and stood for good.
 

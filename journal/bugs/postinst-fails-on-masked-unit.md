@@ -1,5 +1,7 @@
 # postinst could fail on a masked unit
 
+Area: building. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** By reading: `systemctl try-restart` refuses a masked unit, which left the package half configured.

@@ -1,5 +1,7 @@
 # A printed time named the tick before it
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A time pasted from the CSV into `log at` or `--to` gave the previous tick, 11 times in 11.

@@ -1,5 +1,7 @@
 # Useless servers took every probe
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** Nine servers turned slow, and one recovered. The lone robot had no plan in 45 s: the slow ones got 108

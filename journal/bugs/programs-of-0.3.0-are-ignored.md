@@ -1,5 +1,7 @@
 # Long-lived nodes' repeated orders were ignored
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A node gave its instruction again after a task, said false again after another's hold, or pressed

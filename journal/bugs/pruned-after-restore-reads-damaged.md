@@ -1,5 +1,7 @@
 # Pruning an archive after a restore and a swap read as damage
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools, as a lead.
 
 **How it showed.** A boot that was listed late was "archived, and missing" once it was the oldest and had been deleted.

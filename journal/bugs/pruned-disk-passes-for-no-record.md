@@ -1,6 +1,6 @@
 # After a new disk, drives that were pruned from the archive passed for no record
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model testing the logs.
 

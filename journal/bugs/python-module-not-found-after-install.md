@@ -1,5 +1,7 @@
 # Installed without packages, the Python module was not found
 
+Area: building. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** After the manual's install to /usr/local, `import leash` failed.

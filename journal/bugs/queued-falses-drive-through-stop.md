@@ -1,6 +1,6 @@
 # Old falses from a radio's queue drove a robot through its stop
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing ROS stops.
 

@@ -1,6 +1,6 @@
 # An order that waited in a queue for over 5 s lifted a later hold or stop
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the new rules of the ROS bridge.
 

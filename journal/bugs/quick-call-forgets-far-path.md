@@ -1,5 +1,7 @@
 # A few quick calls on a far server slowed the fleet
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the new rules of blame.
 
 **Showed.** A server was 80 ms each way from the relay. When one call in fourteen got quicker, the fleet fell from 0.98 to

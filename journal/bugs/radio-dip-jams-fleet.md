@@ -1,5 +1,7 @@
 # Robots jam a slow radio with their own frames
 
+Area: networks. Status: fixed.
+
 **Found by** a model trying public bug reports: after a one-second dip, four robots that needed 1.4 Mbit/s of 5 kept the
 radio full, and stood. A model testing the wire found that a 15 fps camera choked a link on which a 5 fps one drove.
 

@@ -1,5 +1,7 @@
 # On an ample pool of two speeds, a failed robot was tried only every 15 s
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** With one quick slot and 32 slower ones, mostly idle, a robot whose frames had been rejected had its next

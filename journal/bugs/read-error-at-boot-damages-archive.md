@@ -1,5 +1,7 @@
 # Read errors after a power cut made a whole archive read as damaged
 
+Area: logs. Status: fixed.
+
 **Found by** a model checking a record of robots and their archive under faults.
 
 **Showed.** A power cut took the mark back, and a few reads failed at the next boot. The archive got every byte, but

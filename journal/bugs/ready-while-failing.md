@@ -1,5 +1,7 @@
 # A model that failed every call, or hung while idle, counted as well
 
+Area: status. Status: fixed.
+
 **Found by** a model testing status and alerts. `/readyz` gave 200 after 80 errors in a row. Three idle servers with
 hung models stayed `well` for over a minute.
 

@@ -1,6 +1,6 @@
 # A source that was found again passed for a dead one's successor
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the ROS bridge.
 

@@ -1,5 +1,7 @@
 # A plan that the log counted as refused could still drive
 
+Area: guard. Status: fixed.
+
 **Found by** a model reading the code.
 
 **How it showed.** A short local stop during or just after the sync of a plan counted it as refused. It then drove, if

@@ -1,5 +1,7 @@
 # Some refused replacements left the robot on its old task
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A 1.1 MB instruction, a PNG goal or a misspelt key was refused, and the robot drove on. The large

@@ -1,5 +1,7 @@
 # One server that rejected every frame took the fleet down
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the model adapters, and a model testing the operator's tools.
 
 **Showed.** One of four servers began to answer with status 400. It drew 85% of the calls, the fleet kept 12% of its

@@ -1,5 +1,7 @@
 # A board with another robot's key filed the first robot's last drive under the second
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The drive went to the wrong folder of the archive, and was then deleted from the board. One folder

@@ -1,5 +1,7 @@
 # Retention deleted past a segment that it had to keep
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** A sound log read as damaged, with another robot's segment before the gap.

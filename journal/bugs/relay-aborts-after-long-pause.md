@@ -1,5 +1,7 @@
 # A relay aborted when it woke from a pause of over an hour
 
+Area: relay. Status: fixed.
+
 **Found by** a model testing status, metrics and capacity.
 
 **Showed.** `map::at` threw on the sampler's thread, in 7 of 8 runs.

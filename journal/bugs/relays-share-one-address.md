@@ -1,5 +1,7 @@
 # Relays that share one `address` never dial each other
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing names and addresses. Two relays gave one name with two addresses as their `address`, and
 each ran as a cluster of one.
 

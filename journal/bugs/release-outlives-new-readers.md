@@ -1,5 +1,7 @@
 # A release that was left running lifted a stop after DDS restarted
 
+Area: orders. Status: fixed.
+
 **Found by** the random histories, seeds 20201 and 39488.
 
 **How it showed.** In 2 of 40,000, a release that had begun before a stop's command exited lifted that stop.

@@ -1,6 +1,6 @@
 # A plain command from another computer sometimes lifted nothing
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the dating of ROS orders.
 

@@ -1,6 +1,6 @@
 # What a node on another computer latched at its start was ignored
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the dating of ROS orders.
 

@@ -1,5 +1,7 @@
 # A word that changed during an outage lifted a later order
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A remote node repeated a limit, and changed it while its link was down. A person then set a lower

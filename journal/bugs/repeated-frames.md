@@ -1,5 +1,7 @@
 # Handing a frame over twice wiped the past frames
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the libraries. The model saw frames 148, 148, 148 and 149. With 64 repeats the robot never
 drove.
 

@@ -1,5 +1,7 @@
 # A stop by hand that repeated was not saved
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** With `ros2 topic pub -r 10 ... true` running, a reboot lost the stop.

@@ -1,5 +1,7 @@
 # A release that was left running undid a later stop
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a restart or a 4 s pause of the bridge, the next repeat deleted a saved stop by hand.

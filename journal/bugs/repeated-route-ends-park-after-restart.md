@@ -1,5 +1,7 @@
 # A dispatcher's repeats ended a park after a restart
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** It repeated a route of two tasks. A person parked the robot, the bridge restarted, and it drove 3.3

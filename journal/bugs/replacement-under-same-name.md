@@ -1,5 +1,7 @@
 # Robots stayed with the old relay after its replacement took its host name
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing relays and failover.
 
 **How it showed.** The old relay had lost the servers but still echoed. No plan came in 40 s.

@@ -1,5 +1,7 @@
 # A task that was sent again ended its own dispatcher's later park
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** Both were given while the bridge was down, and repeated. The park's repeat came first, and the robot

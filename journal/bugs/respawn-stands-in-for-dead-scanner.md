@@ -1,6 +1,6 @@
 # One stop node's respawn stood in for another that had died
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the new rules of the ROS bridge.
 

@@ -1,5 +1,7 @@
 # A stop node that was respawned at once held the robot for good
 
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** The node crashed after its first false. Its respawn repeated false, and the robot still stood after

@@ -1,6 +1,6 @@
 # With a restart and a wrong clock, an older instruction ended a later park
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the dating of ROS orders.
 

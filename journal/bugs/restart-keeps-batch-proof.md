@@ -1,5 +1,7 @@
 # With several slots, a replaced model inherited the batch proof
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. Every connection broke, the successor reversed its rows, and over 2,000
 ticks turned on another robot's plan.
 

@@ -1,5 +1,7 @@
 # After a restart, a dropped task came back over a later instruction
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** A dispatcher kept repeating a task that a latched instruction had replaced. Heard first after a

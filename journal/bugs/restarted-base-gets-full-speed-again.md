@@ -1,5 +1,7 @@
 # A ROS base that was restarted at once still got full speed, now and then
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** In 7 of 409 restarts, its first command was 0.9 m/s, after 0.15 s or more with none.

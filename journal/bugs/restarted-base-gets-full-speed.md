@@ -1,5 +1,7 @@
 # A base that subscribed again at once got full speed
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** 0.15 s after its driver was killed, the new one's first command was 0.5 m/s.

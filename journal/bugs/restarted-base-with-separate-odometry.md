@@ -1,5 +1,7 @@
 # A restarted base got a jump if odometry had a node of its own
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** In 7 of 235 restarts, the new driver's first command was 0.1 to 0.5 m/s.

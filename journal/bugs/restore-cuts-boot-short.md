@@ -1,6 +1,6 @@
 # A boot that a restore cut short read as a power cut
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model testing the logs, and one attacking the first fix.
 

@@ -1,5 +1,7 @@
 # A restored backup made retention delete the newest records
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** A backup was copied into the folder of a robot that had driven on a new disk. At the next start,

@@ -1,5 +1,7 @@
 # A restored or swapped disk made a sound archive read as damaged and out of order
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs, and a model testing the operator's tools.
 
 **How it showed.** After a folder was restored from an older backup, or a robot went from its own board to a spare and

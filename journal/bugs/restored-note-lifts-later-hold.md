@@ -1,5 +1,7 @@
 # Restoring the log's folder lifted a later hold or park on ROS
 
+Area: orders. Status: fixed.
+
 **Found by** a model attacking the second copy of restraints.
 
 **How it showed.** The robot drove 2.3 m as soon as it had listened for 5 s.

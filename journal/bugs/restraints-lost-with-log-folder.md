@@ -1,5 +1,7 @@
 # A remade log folder lost the speed limit and the overrun fault
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the library, and one testing the logs.
 
 **How it showed.** The log's folder was moved away under a running robot. After a clean restart, a robot limited to

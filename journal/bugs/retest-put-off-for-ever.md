@@ -1,5 +1,7 @@
 # A failed batch now and then put off the largest size's retest
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. With one small batch failing every 15 s, 8 rows were never tested
 again.
 

@@ -1,5 +1,7 @@
 # A handshake under way survived `retire`
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A relay's dial began before the reload and ended after it. The link came up under the retired

@@ -1,5 +1,7 @@
 # Replacing the secret handed the fleet to the stolen relay
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The secret was replaced everywhere but on one relay. 30 s after `retire`, 780 of 780 commands came

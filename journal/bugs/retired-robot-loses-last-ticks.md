@@ -1,5 +1,7 @@
 # Any folder with a manifest lost its last candidates
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** A killed robot's files were copied into the archive by hand, or its folder had been restored from

@@ -1,5 +1,7 @@
 # `leash keys` forgot its own last revocation
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** After `revoke` and a restore, the next command took the older keyring, and wrote one that relays

@@ -1,5 +1,7 @@
 # `revoke` reported success on a restored keyring, and the robot drove on
 
+Area: keys. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The master was restored from a backup that knew generation 1. `revoke` revoked that, and the robot

@@ -1,5 +1,7 @@
 # Status and a watcher disagreed about revoked robots
 
+Area: keys. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** Three of four robots were revoked. The relay said well, and a watcher said fault.

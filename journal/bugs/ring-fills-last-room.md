@@ -1,5 +1,7 @@
 # The image ring took the last room of a nearly full disk
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With 3 MB free the ring took all of it, and the robot halted 25 s later.

@@ -1,5 +1,7 @@
 # A server that went back to 0.3.0 counted as drained for good
 
+Area: status. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A watcher said that no server was connected, while robots drove on two.

@@ -1,5 +1,7 @@
 # The ROS tests allowed five times the default lag
 
+Area: orders. Status: fixed.
+
 **Found by** a model reading the documents' caveats.
 
 **How it showed.** All but one ran with `lag_ms = 1000`, so the default of 200 was hardly tried.

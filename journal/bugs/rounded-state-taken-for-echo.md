@@ -1,5 +1,7 @@
 # A rounded state passed for an echo, and then failed every call
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing servers and models. A model returned the state in half precision. `--check` passed, and the
 robot never drove.
 

@@ -1,5 +1,7 @@
 # Queued tasks braked, and often stopped, at each waypoint
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the robot libraries.
 
 **Showed.** On an ample pool with a 200 ms model, 68 waypoints brought 35 brakes and 10 full stops.

@@ -1,5 +1,7 @@
 # A release that began to repeat during an outage lifted a later stop
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** The radio came back after a person had stopped the robot, and it drove 3.7 m.

@@ -1,5 +1,7 @@
 # A node that shared a relay's name never used that relay
 
+Area: keys. Status: fixed.
+
 **Found by** models testing relays and the operator's tools.
 
 **How it showed.** A server named after its host, like the relay there, never joined, and nothing said so.

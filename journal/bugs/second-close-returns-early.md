@@ -1,5 +1,7 @@
 # A second close() returned while the robot still drove
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** One thread called `close()`, and another's `with` ended at once, at 0.8 m/s. Also, 4 of 20 exits

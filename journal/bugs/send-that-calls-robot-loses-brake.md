@@ -1,6 +1,6 @@
 # A send() that called the robot lost the whole brake at close()
 
-Area: bases. Status: replaced by ../keeper.md.
+Area: bases. Status: replaced by [keeper.md](../keeper.md).
 
 **Found by** a model testing the clients and connectors.
 

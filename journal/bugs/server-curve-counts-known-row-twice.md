@@ -1,5 +1,7 @@
 # A server's own batch curve made capacity read up to 30% low
 
+Area: batches. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** `server_call_seconds{frames="2"}` was the time of three rows, and `--curve` took the known row off

@@ -1,5 +1,7 @@
 # A clock that was set forward while the bridge was down aged a saved hold
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** A console that was out of reach had begun to repeat false before the hold. After the restart it

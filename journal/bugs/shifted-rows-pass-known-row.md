@@ -1,5 +1,7 @@
 # A model with few plans lost half its batches, and its shifted rows could pass
 
+Area: batches. Status: fixed.
+
 **Found by** a model attacking these fixes. With two plans, a sound model drove 39 m of 75, and a shift after a reload
 gave robots a few wrong plans. Neither was released.
 

@@ -1,6 +1,6 @@
 # With a 350 ms model, a waypoint path of 15 cm never drives
 
-Area: models. Status: open.
+Area: models. Status: fixed.
 
 **Found by** a model testing waypoints.
 
@@ -16,8 +16,8 @@ The first fix left a gap. It slowed only a path whose last leg was over, while t
 waypoints 25 cm apart, a robot that was 27 cm from its goal never moved. A path now counts as over once under 2 cm of it are left.
 The same rule stopped a robot up to 3.3 cm short on a slowed path, whose first 0.4 s had passed undriven. On such a path, "stay" is now judged by what the robot has left.
 
-**Still open** for a model that answers within 100 ms, whose calls span no two such reports. At 80 ms, a robot did not reach a goal 10 cm behind it,
-as under 0.4.0: see `tests/known-bugs/models/quick-model-creeps-on-short-path.py`. The robot could state its speed in each frame instead.
+A model that answers within 100 ms has calls that span no two such reports. At 80 ms, a robot did not reach a goal 10 cm behind it, as under 0.4.0.
+The relay now keeps an earlier report, from before the request, and takes the speed since that one. A speed in each frame would also do, but needs a new field on the radio.
 
 **Test.** `Translate.AStandingRobotIsMovedByAShortPathOfAnyLength`, `Translate.APathThatIsOverWhenItArrivesDrivesNoMoreThanIsLeftOfIt`, and `tests/real/models/test_fit.py`.
 

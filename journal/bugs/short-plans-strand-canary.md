@@ -1,5 +1,7 @@
 # Plans that were too short stranded a pinned robot, even after the mend
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the model adapters, and a model testing the robot libraries.
 
 **Showed.** A canary's plans shrank to one step, and so were over when they arrived. Its robot never fell back, and

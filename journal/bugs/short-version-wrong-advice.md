@@ -1,5 +1,7 @@
 # The pool's line gave a wrong count when one version was short
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the live page.
 
 **How it showed:** It asked for 62 servers. 38 would have done if the new ones had the short version, and 62

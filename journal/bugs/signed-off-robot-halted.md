@@ -1,5 +1,7 @@
 # A robot that signed off during a halt stayed a warning
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** It exited while its wheels were blocked. For an hour status said "1 of 1 robot is halted",

@@ -1,5 +1,7 @@
 # A paused ROS robot that was told to exit sent no zero and did not sign off
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** After a pause of 4 s and SIGTERM, the bridge exited in 70 ms, and status warned of an unheard robot.

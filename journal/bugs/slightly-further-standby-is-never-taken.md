@@ -1,5 +1,7 @@
 # Robots stayed with a poorly served relay if the standby was a little further from them
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model reviewing the fix for poorly served relays. With the standby 15 ms further from the robots, and 60
 ms nearer the servers, they crawled at 0.01 m/s, as under 0.3.0.
 

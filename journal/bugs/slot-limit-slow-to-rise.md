@@ -1,5 +1,7 @@
 # A slot limit that fell wrongly took 1,200 calls to rise
 
+Area: models. Status: fixed.
+
 **Found by** a model reading the known issues. A test confirmed it.
 
 **Cause.** The wait before a try grew with the evidence against more slots, up to 40 calls for each of 30 units.

@@ -1,5 +1,7 @@
 # A relay could keep asking for a frame that never came
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** About one start in 80 of a robot with a camera of 5 frames a second stood for 2 to 10 s on an idle pool.

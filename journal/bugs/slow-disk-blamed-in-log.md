@@ -1,5 +1,7 @@
 # The log blamed the servers for a slow disk
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With syncs of 400 ms, `log at` said only "no server can answer this robot's frames in time".

@@ -1,5 +1,7 @@
 # A robot stood for minutes after a spell of slow syncs
 
+Area: logs. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** After ten seconds of 24 ms syncs, robots stood for over four minutes on an idle pool.

@@ -1,5 +1,7 @@
 # A slow error hook crashed a Python program's exit
 
+Area: library. Status: fixed.
+
 **Found by** a model testing the fix for [a slow listener](slow-listener-crashes-exit.md).
 
 **How it showed.** A program ended with no `close()`. Its listener raised, its `sys.unraisablehook` took 6 s, and it died of SIGABRT.

@@ -1,5 +1,7 @@
 # A speed limit that jittered at 5 Hz stopped the robot every two seconds
 
+Area: networks. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** At expiry 1,500, a limit of 0.5 m/s that moved by 1% five times a second gave 0.34 to 0.40 m/s, and up

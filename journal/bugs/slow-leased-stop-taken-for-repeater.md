@@ -1,6 +1,6 @@
 # A slow, leased stop node was taken for a repeater
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the new rules of the ROS bridge.
 

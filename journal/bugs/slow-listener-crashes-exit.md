@@ -1,5 +1,7 @@
 # A Python listener of over 3 s crashed the program's exit
 
+Area: library. Status: fixed.
+
 **Found by** a model reviewing the changes since 0.3.0.
 
 **How it showed.** A program ended with no `close()` while its listener retried for 5 s. It died of SIGABRT or SIGSEGV, after

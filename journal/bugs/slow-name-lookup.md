@@ -1,5 +1,7 @@
 # A name lookup of over 1.3 s meant no link, ever, and no message
 
+Area: networks. Status: fixed.
+
 **Found by** models testing relays and the operator's tools.
 
 **How it showed.** With lookups of 2 or 5 s, no node linked again after a relay's restart, and none said why.

@@ -1,5 +1,7 @@
 # Robots stayed with a relay whose path to the servers was slow or lossy
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing relays and failover. With 60 ms of delay, speed fell from 0.97 to 0.01 m/s beside a sound
 standby.
 

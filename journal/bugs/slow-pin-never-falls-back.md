@@ -1,5 +1,7 @@
 # A canary that was late, or hung, stranded its robots beside an idle fallback
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** A robot pinned to a 470 ms canary drove 0.2 m in 40 s. One on whose frames the canary hung drove none. The

@@ -1,5 +1,7 @@
 # Commands that left the queue after `accept_by` were confirmed
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** A controller took each command 16 ms after its write. About 75 of 1,490 came too late and were discarded,

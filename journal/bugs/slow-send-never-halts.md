@@ -1,5 +1,7 @@
 # A `send()` that always took 25 ms never halted the robot
 
+Area: bases. Status: fixed.
+
 **Found by** a model reading the code.
 
 **How it showed.** The robot twitched, stopped and drew servers for ever.

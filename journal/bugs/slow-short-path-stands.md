@@ -1,5 +1,7 @@
 # A short, slow waypoint path never drove
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the fix for [noise in waypoints](waypoints-noise-spins.md), which caused it.
 
 **Showed.** Five waypoints 100 ms apart, at 9 cm/s, drove 0 m in 15 s.

@@ -1,5 +1,7 @@
 # A slow spare got the only useful server left out
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the new rules of blame.
 
 **Showed.** One server carried six robots at 0.62 m/s, though a quarter of its calls failed. When a one-slot server of

@@ -1,5 +1,7 @@
 # A slow spell left a wide server with a slot or two
 
+Area: models. Status: open.
+
 **Found by** the simulator's search (seeds 910118 and 910861).
 
 **Showed.** Twenty seconds after a model had been slow for four, fleets still drove as little as 5% of their pace.
@@ -25,3 +27,4 @@ Metres against the same fleet with no spell (96 drawn spells), or against the ri
 
 **Still open.** A model that runs few of its slots and drops late calls can keep one slot too many, since under steady
 load that foretells as well as the right number. Its fleet then drives as little as half as far. Set `slots` to what it runs.
+[Two later rules](../one-breaker.md#still-open) mended most seeds. `tests/known-bugs/relay/narrow-model-keeps-too-many-slots.py` shows the rest.

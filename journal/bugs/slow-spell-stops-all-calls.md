@@ -1,5 +1,7 @@
 # After a slow spell a relay made no more calls, and its fleet stood for good
 
+Area: blame. Status: fixed.
+
 **Found by** the simulator's search, at seed 5449. Fourteen robots stood beside 38 idle servers, whose model had been three times slower for a while.
 
 **Cause.** Calls that were given up left a pace just past the robots' budget. By the forecast a call still had a slim chance, so robots kept their turns

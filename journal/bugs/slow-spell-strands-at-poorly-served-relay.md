@@ -1,5 +1,7 @@
 # After a slow spell, robots stood for 32 s at a relay whose servers were too late
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing relays and failover. For 2 s the robots' path to their relay was 60 ms slower. They moved to a
 standby that was far from the servers, and drove again 35 s later.
 

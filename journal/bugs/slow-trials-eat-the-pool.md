@@ -1,5 +1,7 @@
 # One robot whose calls were slow took the pool from the rest
 
+Area: blame. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **Showed.** Twelve robots shared two slots of a 100 ms model. One got an instruction on which the model took 2 s, and

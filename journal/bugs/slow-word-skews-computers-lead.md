@@ -1,6 +1,6 @@
 # A late word or a slow ping skewed what the bridge knew of a computer's clock
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing the last fixes to the ROS bridge. It was never released.
 

@@ -1,6 +1,6 @@
 # A sound robot was halted for a plan that slowed before an eased stop
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model that fed the stop timer odometry as real bases give it, in virtual time.
 

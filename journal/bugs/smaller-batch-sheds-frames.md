@@ -1,5 +1,7 @@
 # A fleet stood for two seconds when its batch size fell
 
+Area: batches. Status: fixed.
+
 **Found by** the search, on seed 71, once the ticks had changed.
 
 **How it showed.** Sixteen seconds after the last fault, plans drove 50% of the ticks of seven robots on 30 slots.

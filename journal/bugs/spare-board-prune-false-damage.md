@@ -1,5 +1,7 @@
 # Swapped boards still misled readers of an archive
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** After a spare board and back, deleting the oldest segments made `verify` report damage. With no

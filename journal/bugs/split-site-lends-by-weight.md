@@ -1,5 +1,7 @@
 # With two steering relays, robots took turns while most slots idled
 
+Area: pacing. Status: fixed.
+
 **Found by** a model testing relays and failover. Three heavy robots held 24 of 28 slots, and five light ones stood
 for up to 12 s.
 

@@ -1,5 +1,7 @@
 # A robot that came back to a relay brought old telemetry
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** Positions were up to 22 s old, and the relays counted 192 m of 123 m driven.

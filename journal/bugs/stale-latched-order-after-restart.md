@@ -1,5 +1,7 @@
 # At a restart, an old latched message overrode a newer order
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A latched "no limit" lifted a person's later limit. Holds, instructions and model pins came back

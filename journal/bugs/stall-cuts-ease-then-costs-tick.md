@@ -1,5 +1,7 @@
 # After a stall had ended an ease, a second short one cost a tick
 
+Area: guard. Status: fixed.
+
 **Found by** a model running the search, on seed 910284.
 
 **How it showed.** A pause made a command of an eased stop 17 ms late. The full brake that followed stayed as late, and

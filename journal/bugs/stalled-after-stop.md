@@ -1,5 +1,7 @@
 # Releasing a local stop gave a false stall
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** For a moment after each 6 s stop, status said that no plan drove any robot, and exited with

@@ -1,6 +1,6 @@
 # Two short stalls in one ramp cost a tick
 
-Area: stops. Status: fixed.
+Area: bases. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 

@@ -1,5 +1,7 @@
 # Every robot stood, and the verdict was well
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** A model began to plan zero speed. Three of three robots stood for 26 s, against a limit of

@@ -1,5 +1,7 @@
 # Small false answers of status
 
+Area: status. Status: fixed.
+
 **Found by** models attacking status.
 
 **How it showed.** `servers_cold` was a fault for a moment whenever servers connected to their model again. A given

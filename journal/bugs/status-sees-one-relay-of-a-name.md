@@ -1,5 +1,7 @@
 # Given one name for all relays, status took only the first to answer
 
+Area: status. Status: fixed.
+
 **Found by** a model reviewing these fixes.
 
 **How it showed.** With two relays apart and a robot halted, 12 of 20 verdicts were well.

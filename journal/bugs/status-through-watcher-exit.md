@@ -1,5 +1,7 @@
 # Status through a watcher exited with 5 when no relay answered
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** The documents give 2 for that.

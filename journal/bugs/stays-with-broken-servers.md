@@ -33,3 +33,7 @@ processes, a robot that got a new goal image never returned to a server that had
 **Still open.** [A slow spell can narrow a server](slow-spell-narrows-server.md), and only calls that fill its slots widen it again. Samples do not,
 so its relay goes on offering few slots, and draws nobody back. A real server kept 4 slots of 8, and a simulated one 1 of 16:
 `tests/known-bugs/suites/narrowed-server-draws-nobody.py`.
+
+**Tried.** A server took all its slots back once it had idled for 1, 2, 3 or 5 s, unless a try of more had failed. The robot then returned while the model was still slow, and made at most
+0.06 m/s for 100 s, where it had made over 0.9. Calls that are given up show only their budget, so that relay took its server to be just in time. The robot, on a 5 Mbit/s radio, did not
+leave again in three of those runs. That is far worse than a smaller pool, so it was dropped.

@@ -1,5 +1,7 @@
 # A `relays:steering` fault could strike nobody
 
+Area: lab. Status: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A kill 60 ms after a drain struck the emptied relay, in 2 of 4 runs.

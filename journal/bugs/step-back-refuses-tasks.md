@@ -1,5 +1,7 @@
 # After a step back, the robot's own dispatcher was refused for a minute
 
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** Twelve fresh tasks after a park were refused, on one computer.

@@ -1,5 +1,7 @@
 # A stop waited for the timeout of a base that reported a command late
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** A pause of 22 ms caught a command on its way through a driver's thread. The base, with a timeout of

@@ -1,5 +1,7 @@
 # After a skipped tick, no stop reached a base that only knows a timeout
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** With a timeout of 200 ms, a pause of 22 ms and then a local stop left the wheels at full speed for

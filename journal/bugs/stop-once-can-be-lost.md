@@ -1,5 +1,7 @@
 # A stop by `ros2 topic pub --once` could be lost
 
+Area: orders. Status: fixed.
+
 **Found by** a model trying real ROS nodes.
 
 **How it showed.** 2 of 50 were lost with `ROS_LOCALHOST_ONLY=1`, though none of 300 imitations was. It repeats every

@@ -1,5 +1,7 @@
 # After a freeze at rest, a stop's records were said to be deleted
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** `log at` said so of a stop that was in the folder, and gave no last frame.

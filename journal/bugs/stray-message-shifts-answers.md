@@ -1,5 +1,7 @@
 # One message too many gave each robot the previous request's answer
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. After a status message, or a doubled reply, up to 130 of the next 132
 plans of a model with no echo were another robot's.
 

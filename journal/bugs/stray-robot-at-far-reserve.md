@@ -1,5 +1,7 @@
 # A robot that reached only a fifth relay stood for good
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model testing relays and failover.
 
 **Cause.** Servers link to the first four relays, and a few robots did not change a reserve's place.

@@ -1,13 +1,14 @@
 # A clip's write that never returns blocks the robot's exit
 
-Area: logs. Status: open.
+Area: logs. Status: fixed.
 
-**Found by** a model testing the robot, and shown by `tests/known-bugs/clips/stuck-clip-blocks-exit.py`.
+**Found by** a model testing the robot.
 
 **How it shows.** With a clip's `fdatasync` held, `close()` had not returned after 30 s.
 
 **Cause.** `Custodian::finish` waits for the clip for a limited time, but `ClipThread`'s destructor then joins the thread.
 
-**Why it is open.** The thread borrows the disk and the robot's warnings. It must own both before it can be left behind.
+**Fix.** The threads for clips and for the ring of images own what they use, and are left behind once one write has lasted 10 s at the exit. The robot says so.
+A limit on the whole wait would have cut off the clip on a card that is only slow. The exit still waits for the log's own writes.
 
-**Workaround.** Kill the program, as systemd does after its stop timeout.
+**Test.** `test_a_robot_exits_though_a_clips_write_never_returns`.

@@ -1,5 +1,7 @@
 # A suspend counted toward `keep_days`
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** After a suspend of 60 hours and 10 s of running, a robot with `keep_days = 1` deleted all its

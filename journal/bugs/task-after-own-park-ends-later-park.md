@@ -1,5 +1,7 @@
 # A task that was queued after an old park ended a later one
 
+Area: orders. Status: fixed.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** A dispatcher's park, and a task after it, came late or again. The robot left a person's later park:

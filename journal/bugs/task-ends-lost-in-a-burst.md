@@ -1,5 +1,7 @@
 # The ends of a long route were lost when it was dropped
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** A subscriber that was busy for 0.3 s heard 512 of 2,000 ends. After an address change, others

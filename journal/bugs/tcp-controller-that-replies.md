@@ -1,5 +1,7 @@
 # A controller on TCP could not drive if it sent anything back
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** With odometry on the same connection, the robot covered 6 cm in 10 s instead of 7 m, and logged timely

@@ -1,5 +1,7 @@
 # Ticks that were skipped with no witness (not reproduced)
 
+Area: guard. Status: not reproduced.
+
 **Found by** earlier runs: three fleets in the same 0.2 s, runs whose records were lost, and one boot in 900.
 
 **Tried.** A robot on the library was booted 1,790 times, eight at once on one core of a busy machine, with real-time

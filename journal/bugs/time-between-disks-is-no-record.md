@@ -1,6 +1,6 @@
 # A boot that was lost with its disk passed for no record
 
-Area: logs. Status: replaced by ../log-verdicts.md.
+Area: logs. Status: replaced by [log-verdicts.md](../log-verdicts.md).
 
 **Found by** a model testing the logs, with random histories.
 

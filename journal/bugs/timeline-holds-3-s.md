@@ -1,5 +1,7 @@
 # A robot's last 30 s held 3 s
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the live page.
 
 **How it showed:** On an ample pool, the timeline of a robot that had just been picked was blank before its

@@ -1,5 +1,7 @@
 # Each TLS connection to a model read all the system's authorities
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. Behind a server that closes after each reply, that took 54 ms
 from every plan.
 

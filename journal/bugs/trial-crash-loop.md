@@ -1,5 +1,7 @@
 # A trial that killed the model was repeated for ever
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. A model that died on five rows was killed every 4.4 s, and the fleet
 drove an eighth of its pace.
 

@@ -1,5 +1,7 @@
 # A robot stayed with a relay whose path lost most, but not all, of its frames
 
+Area: relay choice. Status: fixed.
+
 **Found by** a model reviewing the fixes to the wire. With 65 to 80% of full packets lost, a robot stood for 12 to 35 s or more beside a
 sound standby. With all of them lost, it moved in 1.3 s.
 

@@ -1,5 +1,7 @@
 # One lost false delayed the next true
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After 0.12 s of loss, a Fast DDS node's true took up to 0.8 s to brake.

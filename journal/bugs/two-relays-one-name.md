@@ -1,5 +1,7 @@
 # Two relays with one name hid half of the fleet
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the operator's tools, and a model testing status and alerts.
 
 **How it showed:** A second relay kept the packaged name. Half of the robots stood, and status was well, even

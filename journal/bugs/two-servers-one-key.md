@@ -1,5 +1,7 @@
 # Servers that shared a key pushed each other off in silence
 
+Area: keys. Status: fixed.
+
 **Found by:** a model testing the operator's tools.
 
 **How it showed:** Four servers had one key. Status saw one server and a short pool.

@@ -1,5 +1,7 @@
 # Two freezes of 25 ms in writes made a local stop take over 300 ms
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** With `base_timeout_ms = 200` at 0.4 m/s, the process was paused for 25 ms inside `send()` of each of

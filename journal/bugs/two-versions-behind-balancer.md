@@ -1,5 +1,7 @@
 # A model with no echo and two versions behind a balancer never served
 
+Area: models. Status: fixed.
+
 **Found by** a model attacking the fix of stray messages. The robots drove 0 m, where 0.3.0 drove 5. It was never
 released.
 

@@ -1,5 +1,7 @@
 # Under the packaged service, a robot could not note its key
 
+Area: keys. Status: fixed.
+
 **Found by** a model attacking the second copy of restraints.
 
 **How it showed.** It warned, and restarted on a replaced key.

@@ -1,5 +1,7 @@
 # An archive that died before listing a segment said that the robot was killed there
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** The archive was killed, or its disk filled, between naming a segment and writing the manifest. `log

@@ -1,5 +1,7 @@
 # Beside a pinned fleet, an unpinned robot never tried the server that would suit it
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** A robot that was too slow for the fleet's version had no plan in 45 s after a quick server of another

@@ -1,5 +1,7 @@
 # One failed write could stop a robot for good
 
+Area: bases. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** A base answered `left_at()` with its deadline plus an hour, as the header allows, and got no

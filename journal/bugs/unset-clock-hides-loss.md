@@ -1,5 +1,7 @@
 # On a board with no battery clock, a lost boot passed as sound
 
+Area: logs. Status: fixed.
+
 **Found by** a model attacking the fixes to the log.
 
 **How it showed.** With each boot starting in 1970, nine of nine questions about a lost, emptied or deleted boot

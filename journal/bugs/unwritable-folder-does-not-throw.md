@@ -1,5 +1,7 @@
 # An unwritable log folder did not make the constructor throw
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** The robot started, took tasks, and then halted for its disk.

@@ -1,5 +1,7 @@
 # Useless servers cost a third of the metres long after they had been left out
 
+Area: blame. Status: fixed.
+
 **Found by** the simulator's search, on seed 771012.
 
 **Showed.** Beside 13 good servers, 12 of 941 ms left 55% of the metres.

@@ -1,6 +1,6 @@
 # A vehicle drove past the end of its base
 
-Area: tasks. Status: fixed.
+Area: orders. Status: fixed.
 
 The route ended a task only when one frame's position lay within the node's range. In every other case it trusted the model to stop.
 Each row was seen with real processes, and a model that drives straight on at 0.8 m/s.

@@ -1,5 +1,7 @@
 # `verify` reported damage in sound folders that were in use
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** 10 of 20 runs on a busy archive, and 1 of 105 on a robot, named segments as missing.

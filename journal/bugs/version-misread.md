@@ -1,5 +1,7 @@
 # Some reported versions were logged as another
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models. A NumPy string array was logged as the config's version, and a 19-digit
 integer lost its last digits.
 

@@ -1,6 +1,6 @@
 # Status misjudged model versions
 
-Area: operating. Status: fixed.
+Area: status. Status: fixed.
 
 | trigger | what status said | the rule now |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # A command that a timeout base never got could lead to a jerk
 
+Area: bases. Status: fixed.
+
 **Found by** the property test, once it had a base that rises as fast as it brakes.
 
 **How it showed.** Twice, each after two freezes. A zero reached wheels that still turned at 0.097 m/s. And a step of

@@ -1,6 +1,6 @@
 # A stop source that came back took a dead one's place
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** a model testing ROS stops. It was never released.
 

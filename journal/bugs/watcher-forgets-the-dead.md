@@ -1,5 +1,7 @@
 # A relay's restart made the watcher forget dead nodes
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the operator's tools.
 
 **How it showed:** A robot and a server were dead. After the relays had restarted one by one, the watcher said

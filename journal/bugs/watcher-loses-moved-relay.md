@@ -1,5 +1,7 @@
 # A watcher never asked a relay at its new address
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing the operator's tools.
 
 **How it showed:** The relay that the watcher was given moved. The watcher called the driving fleet unheard.

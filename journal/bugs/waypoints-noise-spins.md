@@ -1,5 +1,7 @@
 # Millimetres of noise in waypoints swung a standing robot about
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the connectors to models.
 
 **Showed.** With no waypoint over 5 mm away, the robot turned 350° to and fro in 20 s, at up to 1.5 rad/s.

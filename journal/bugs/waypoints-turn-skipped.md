@@ -1,5 +1,7 @@
 # A waypoint plan's first turn never drove
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the connectors to models.
 
 **Showed.** A 350 ms model pointed along a line 20° to the left. The robot drove 4 m straight on, and ended 1.37 m off

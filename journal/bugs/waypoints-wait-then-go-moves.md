@@ -1,5 +1,7 @@
 # Noise moved a robot whose waypoints said "wait, and then go"
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. With 3.5 mm of noise it crept 0.22 m, or turned 262 degrees, in
 20 s.
 

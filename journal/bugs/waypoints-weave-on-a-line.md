@@ -1,5 +1,7 @@
 # With a quick waypoint model and a long expiry, a robot weaved for ever
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors. At 20 ms and expiry 2,000 its heading swung through 41 degrees,
 11 cm off a straight line.
 

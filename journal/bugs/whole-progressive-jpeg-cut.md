@@ -1,5 +1,7 @@
 # A whole progressive JPEG was cut, and then refused as cut
 
+Area: cameras. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** A gradient as a goal image gave no plans.

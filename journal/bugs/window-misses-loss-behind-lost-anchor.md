@@ -1,5 +1,7 @@
 # A window missed a loss in a boot's last segment
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the operator's tools, as a lead.
 
 **How it showed.** In random trials with two neighbouring segments damaged, an export of one second gave no rows, and

@@ -1,5 +1,7 @@
 # A window over a lost stretch passed as sound
 
+Area: networks. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With a segment cut short or emptied, `log at`, `show --from` and `export --from` for the lost time

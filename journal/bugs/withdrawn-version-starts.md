@@ -1,5 +1,7 @@
 # A withdrawn version's plan started after set_model() had returned
 
+Area: guard. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** A robot at rest heard a canary's answer in `on_answer`, and rolled back there with `set_model`. In 11

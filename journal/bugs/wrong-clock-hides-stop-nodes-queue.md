@@ -1,6 +1,6 @@
 # A remote stop node could hide a radio's queue, or be missed for its clock
 
-Area: orders. Status: replaced by ../ros-orders-by-name.md.
+Area: orders. Status: replaced by [ros-orders-by-name.md](../ros-orders-by-name.md).
 
 **Found by** models testing the fix of [queued falses](queued-falses-drive-through-stop.md).
 

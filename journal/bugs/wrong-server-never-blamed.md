@@ -1,5 +1,7 @@
 # A quick, wrong server took all of a new robot's trials
 
+Area: blame. Status: fixed.
+
 **Found by** a model testing the relay.
 
 **Showed.** Beside a quick version that planned over the limits, a new robot with no pin drove 0.1 m in 45 s. Status

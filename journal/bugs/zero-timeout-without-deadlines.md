@@ -1,5 +1,7 @@
 # `base_timeout_ms = 0` was taken for a base that is sent no deadlines
 
+Area: bases. Status: fixed.
+
 **Found by** a model working a shift as a new user.
 
 **Showed.** A `descriptor_base` whose format had no deadlines started with 0, so its leases were not shortened.

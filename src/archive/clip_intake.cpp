@@ -1,7 +1,7 @@
 #include "archive/clip_intake.h"
 
 #include "base/try.h"
-#include "log/clips.h"
+#include "log/images/clips.h"
 
 namespace leash::archive {
 namespace {

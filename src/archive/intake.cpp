@@ -6,10 +6,10 @@
 #include "archive/clip_intake.h"
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
-#include "log/clips.h"
-#include "log/history.h"
-#include "log/old_formats.h"
-#include "log/reader.h"
+#include "log/images/clips.h"
+#include "log/read/history.h"
+#include "log/read/old_formats.h"
+#include "log/read/reader.h"
 
 namespace leash::archive {
 namespace {

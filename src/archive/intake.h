@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "io/warnings.h"
-#include "log/manifest.h"
+#include "log/read/manifest.h"
 #include "retention/transfer.h"
 
 namespace leash::archive {

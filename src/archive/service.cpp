@@ -14,7 +14,7 @@
 #include "host/common_config.h"
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
-#include "log/clips.h"
+#include "log/images/clips.h"
 
 namespace leash::archive {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <chrono>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash {
 

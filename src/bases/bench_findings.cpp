@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "base/try.h"
-#include "host/robot/following_check.h"
+#include "host/robot/motors/following_check.h"
 
 namespace leash::bases {
 namespace {

@@ -13,8 +13,8 @@
 
 #include "base/try.h"
 #include "host/order_file.h"
-#include "host/robot/real_time.h"
-#include "host/robot/restraints.h"
+#include "host/robot/motors/restraints.h"
+#include "host/robot/threads/real_time.h"
 #include "io/disk/posix_disk.h"
 #include "robot/obedience.h"
 

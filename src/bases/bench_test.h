@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "bases/bench_findings.h"
-#include "host/robot/motor_base.h"
+#include "host/robot/motors/motor_base.h"
 #include "io/clock.h"
 #include "keeper/link.h"
 

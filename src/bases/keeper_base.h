@@ -5,7 +5,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <span>
 
-#include "host/robot/motor_base.h"
+#include "host/robot/motors/motor_base.h"
 #include "io/clock.h"
 #include "keeper/link.h"
 

@@ -10,7 +10,7 @@
 #include <tuple>
 #include <utility>
 
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 
 namespace leash::bases {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::bases {
 

@@ -8,7 +8,8 @@ if(NOT LEASH_CLUSTER)
 endif()
 
 set(node_commands keys.cpp log.cpp log_folders.cpp nodes.cpp order.cpp replay.cpp watch.cpp)
-add_library(leash_node_commands STATIC ${node_commands})
+file(GLOB key_commands CONFIGURE_DEPENDS keys/*.cpp)
+add_library(leash_node_commands STATIC ${node_commands} ${key_commands})
 target_link_libraries(leash_node_commands PUBLIC
   leash_archive
   leash_control_room

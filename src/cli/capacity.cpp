@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "lab/capacity/latencies.h"
-#include "lab/run/processors.h"
+#include "lab/capacity/latencies/latencies.h"
+#include "lab/run/process/processors.h"
 
 namespace leash::cli {
 namespace {

@@ -8,13 +8,13 @@
 #include "cli/log_folders.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
-#include "log/copy.h"
-#include "log/images.h"
+#include "log/images/images.h"
 #include "log/inspect/inspect.h"
 #include "log/inspect/moment.h"
 #include "log/inspect/rosbag.h"
 #include "log/inspect/wall_time.h"
-#include "log/manifest.h"
+#include "log/read/copy.h"
+#include "log/read/manifest.h"
 
 namespace leash::cli {
 namespace {
@@ -90,13 +90,15 @@ bool has_lost_all(const fs::path& folder) {
 
 Result<Exit> verify(const LogFlags& arguments) {
   Exit worst = Exit::kWell;
-  const bool names_logs = !std::ranges::all_of(arguments.folders, is_beside_logs);
+  // Nothing is passed over unless something is read.
+  const bool names_logs = !std::ranges::all_of(arguments.folders, is_passed_over);
   for (const fs::path& folder : arguments.folders) {
     if (names_logs && is_beside_logs(folder)) {
       std::cout << folder.string() << " is no log, and was passed over\n";
       continue;
     }
     if (awaits_first_segment(folder)) {
+      if (!names_logs) return fail("{} has no records, so nothing was verified", folder.string());
       std::cout << folder.string() << " has no records yet, and was passed over\n";
       continue;
     }
@@ -270,7 +272,12 @@ Result<Exit> list_clips(const LogFlags& arguments) {
   for (const fs::path& folder : arguments.folders) {
     if (is_beside_logs(folder)) continue;
     const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
-    findings.add(TRY(log::show_clips(*disk, folder.string(), window, list)));
+    std::ostringstream its;
+    findings.add(TRY(log::show_clips(*disk, folder.string(), window, its)));
+    // Two sites may each have a robot of one name.
+    const auto namesakes = std::ranges::count(arguments.folders, last_part(folder), last_part);
+    if (namesakes > 1 && !its.str().empty()) list << folder.string() << ":\n";
+    list << its.str();
   }
   std::cout << (list.str().empty() ? "No clip is here, though a robot may still be sending one\n"
                                    : list.str());
@@ -328,8 +335,10 @@ void add_log(CLI::App& app) {
       ->required();
   const auto add_for_several = [&](const std::string& verb, const std::string& summary,
                                    std::string_view rest, auto action) -> CLI::App& {
-    CLI::App& command =
-        add_command(family, verb, summary, example(verb, rest), [=] { return action(*arguments); });
+    CLI::App& command = add_command(family, verb, summary, example(verb, rest), [=] {
+      arguments->folders = open_out(arguments->folders);
+      return action(*arguments);
+    });
     command.add_option("FOLDER", arguments->folders, "The folders of one or more logs")->required();
     return command;
   };

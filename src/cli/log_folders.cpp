@@ -5,9 +5,9 @@
 
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
-#include "log/clips.h"
+#include "log/images/clips.h"
 #include "log/inspect/wall_time.h"
-#include "log/manifest.h"
+#include "log/read/manifest.h"
 
 namespace leash::cli {
 
@@ -24,9 +24,13 @@ Result<std::unique_ptr<io::Disk>> open_log(const std::filesystem::path& folder) 
       folder.string());
 }
 
+std::filesystem::path last_part(const std::filesystem::path& path) {
+  return (path / "").parent_path().filename();
+}
+
 bool is_beside_logs(const std::filesystem::path& path) {
   std::error_code unknown;
-  const std::filesystem::path name = (path / "").parent_path().filename();
+  const std::filesystem::path name = last_part(path);
   return name == "lost+found" || name.extension() == ".restraints" ||
          (std::filesystem::is_regular_file(path, unknown) &&
           !log::parse_segment({path.filename()}));
@@ -40,11 +44,31 @@ bool awaits_first_segment(const std::filesystem::path& folder) {
          });
 }
 
+std::vector<std::filesystem::path> open_out(const std::vector<std::filesystem::path>& folders) {
+  std::vector<std::filesystem::path> logs;
+  for (const std::filesystem::path& folder : folders) {
+    std::vector<std::filesystem::path> inner;
+    if (std::error_code unknown; awaits_first_segment(folder) && !open_log(folder)) {
+      for (const auto& entry : std::filesystem::directory_iterator(folder, unknown)) {
+        if (!entry.is_directory(unknown) || is_beside_logs(entry)) continue;
+        const std::vector one{entry.path()};
+        // A link may lead in a circle.
+        std::ranges::copy(entry.is_symlink(unknown) ? one : open_out(one),
+                          std::back_inserter(inner));
+      }
+    }
+    std::ranges::sort(inner);
+    std::ranges::copy(inner.empty() ? std::vector{folder} : inner, std::back_inserter(logs));
+  }
+  return logs;
+}
+
+bool is_passed_over(const std::filesystem::path& path) {
+  return is_beside_logs(path) || awaits_first_segment(path);
+}
+
 std::vector<std::filesystem::path> logs_among(std::vector<std::filesystem::path> folders) {
-  const auto is_other = [](const auto& path) {
-    return is_beside_logs(path) || awaits_first_segment(path);
-  };
-  if (!std::ranges::all_of(folders, is_other)) std::erase_if(folders, is_other);
+  if (!std::ranges::all_of(folders, is_passed_over)) std::erase_if(folders, is_passed_over);
   return folders;
 }
 

@@ -5,6 +5,7 @@
 #include "archive/voucher.h"
 #include "cli/node_command.h"
 #include "cli/replay.h"
+#include "host/huge_pages.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
@@ -12,7 +13,7 @@
 #include "keys/key_files.h"
 #include "keys/key_note.h"
 #include "models/models.h"
-#include "ops/endpoints.h"
+#include "ops/node/endpoints.h"
 
 namespace leash::cli {
 namespace {
@@ -30,6 +31,7 @@ Result<ops::Port> open_http(const std::string& address) {
 }
 
 Result<Exit> run_relay(const host::RelayConfig& config) {
+  host::prefer_huge_pages();
   io::Loop loop;
   // From a new port it could reach its peers and seem well, while no robot can reach it.
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));

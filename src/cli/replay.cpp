@@ -21,7 +21,7 @@ void ReplayFlags::add_to(CLI::App& server) {
 }
 
 Result<Exit> run_replay(const models::Config& model, const ReplayFlags& flags) {
-  const std::vector<std::filesystem::path> folders = logs_among(flags.folders);
+  const std::vector<std::filesystem::path> folders = logs_among(open_out(flags.folders));
   const log::Window window = TRY(read_window(folders, flags.from, flags.to));
   std::ofstream table;
   if (!flags.csv.empty()) table = TRY(create_output(flags.csv));

@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "lab/report/conclude.h"
 #include "lab/run/demo.h"
-#include "lab/run/processors.h"
+#include "lab/run/process/processors.h"
 
 namespace leash::cli {
 namespace {
@@ -71,17 +71,18 @@ Result<Exit> demo(const DemoFlags& flags) {
   }
   Runs runs;
   std::string pages;
-  for (const Duration expiry : {500ms, 1500ms}) {
-    const lab::Scenario scenario = TRY(lab::demo_scenario(robots, expiry, flags.seconds * 1s));
-    fmt::print(stderr,
-               "\nPlans expire {} ms after their frame. {} robots, {} relays and {} servers, each "
-               "its own process:\n",
-               expiry / 1ms, robots, scenario.relays.nodes.size(), scenario.slot_count());
-    const fs::path dir = flags.dir / fmt::format("expiry-{}", expiry / 1ms);
+  std::string titles;
+  for (const lab::DemoCase& shown : lab::kDemoCases) {
+    const lab::Scenario scenario = TRY(lab::demo_scenario(shown, robots, flags.seconds * 1s));
+    const std::string title = fmt::format("Run {}: {}\n", runs.reports.size() + 1, shown.shows);
+    fmt::print(stderr, "\n{}It has {} robots, {} relays and {} servers, each its own process.\n",
+               title, robots, scenario.relays.nodes.size(), scenario.slot_count());
+    const fs::path dir = flags.dir / shown.folder;
     TRY(runs.add_run(scenario, {dir}, page));
     pages += fmt::format("  {}\n", (dir / "report.html").string());
+    titles += title;
   }
-  fmt::print("\n");
+  fmt::print("\n{}\n", titles);
   const Exit exit = runs.print();
   fmt::print("\nWith plots:\n{}", pages);
   return exit;
@@ -131,9 +132,9 @@ void add_run(CLI::App& app) {
 void add_demo(CLI::App& app) {
   auto flags = std::make_shared<DemoFlags>();
   CLI::App& command =
-      add_command(app, "demo", "Run a fleet at both expiries, kill a relay, and compare the two",
+      add_command(app, "demo", "Run a fleet on a fast and a slow model, kill a relay, and compare",
                   "leash demo --robots 100", [flags] { return demo(*flags); });
-  command.add_option("--out", flags->dir, "The folder for both runs")->capture_default_str();
+  command.add_option("--out", flags->dir, "The folder for the three runs")->capture_default_str();
   command.add_option("--listen", flags->listen, kListenHelp);
   command.add_option("--robots", flags->robots, "By default 400, or what this machine carries")
       ->check(CLI::Range(1, 10'000));

@@ -13,8 +13,8 @@
 #include "host/server/server_config.h"
 #include "io/net/address.h"
 #include "io/replace_file.h"
-#include "lab/run/child.h"
-#include "lab/run/signals.h"
+#include "lab/run/process/child.h"
+#include "lab/run/process/signals.h"
 #include "ops/watch.h"
 
 namespace leash::cli {

@@ -1,7 +1,3 @@
-#include <malloc.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdio>
@@ -13,9 +9,10 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "host/huge_pages.h"
 #include "lab/report/conclude.h"
 #include "lab/report/twins.h"
-#include "lab/run/processors.h"
+#include "lab/run/process/processors.h"
 #include "lab/search/search.h"
 #include "lab/sim/simulate.h"
 
@@ -44,21 +41,8 @@ Result<Exit> conclude(const std::filesystem::path& dir) {
   return exit_for(report.broken_promises);
 }
 
-// A simulation visits its nodes in no order, and an eighth of its time went on finding their pages.
-// This grows the main thread's heap by one large step, of which only what is touched costs memory.
-void prefer_huge_pages() {
-  constexpr int kStepBytes = 256 << 20;
-  constexpr int kLargestFromHeap = 32 << 20;
-  char* const start = static_cast<char*>(sbrk(0));
-  mallopt(M_TOP_PAD, kStepBytes);
-  mallopt(M_MMAP_THRESHOLD, kLargestFromHeap);
-  void* volatile forces_the_step = std::malloc(kLargestFromHeap / 2);
-  std::free(forces_the_step);
-  madvise(start, static_cast<char*>(sbrk(0)) - start, MADV_HUGEPAGE);
-}
-
 Result<Exit> simulate(const SimFlags& flags) {
-  prefer_huge_pages();
+  host::prefer_huge_pages();
   const lab::Scenario scenario = TRY(lab::load_scenario(flags.scenario));
   TRY(sim::simulate(scenario, flags.out, flags.search.jobs));
   const auto twins =

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "ops/region.h"
+#include "ops/fleet/region.h"
 #include "ops/status.h"
 
 namespace leash::cli {

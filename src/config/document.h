@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::config {
 

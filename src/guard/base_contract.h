@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "guard/limits.h"
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 

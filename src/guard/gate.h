@@ -11,7 +11,7 @@
 #include "guard/limits.h"
 #include "guard/plan.h"
 #include "guard/refusal.h"
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 

@@ -216,9 +216,10 @@ Instant Pacer::accept_by(const Lease& lease, const Command& next, const Report& 
 
 Instant Pacer::not_before(Instant now, Velocity next, bool shortened) const {
   Instant due = allowed_at(next);
-  // A step that was shortened for the lease's expiry takes over just then.
+  // A step that was shortened for the lease's expiry takes over just then. A base with a lag could
+  // brake for all of that if the tick woke late, and the step would no longer do.
   if (shortened && holds_until_ < grid_.start_of(tick_) + kLongestWait) {
-    due = std::max(due, holds_until_);
+    due = std::max(due, holds_until_ - std::min(limits_.base.lag, Beat::kJitter));
   }
   // After a write that was held up, one that left late would count as lost too, and so would the
   // rest. Waiting costs the stop a tick, so a loss alone must never come to this.

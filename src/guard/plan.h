@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 
@@ -22,5 +22,10 @@ struct Plan {
   std::span<const std::int32_t> linear_um_s;
   std::span<const std::int32_t> angular_urad_s;
 };
+
+// Whether a plan made under `earlier` may drive under `current`, which is chained to that many.
+constexpr bool still_counts(InstructionId earlier, InstructionId current, std::uint32_t chained) {
+  return static_cast<std::uint32_t>(current) - static_cast<std::uint32_t>(earlier) <= chained;
+}
 
 }  // namespace leash::guard

@@ -9,7 +9,7 @@
 #include "guard/refusal.h"
 #include "guard/schedule.h"
 #include "guard/ticks.h"
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 

@@ -1,7 +1,7 @@
 // Where the ticks of one boot lie on the robot's clock.
 #pragma once
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::guard {
 

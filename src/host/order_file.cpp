@@ -9,7 +9,7 @@
 #include "config/document.h"
 #include "host/signals_blocked.h"
 #include "io/replace_file.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::host {
 namespace {

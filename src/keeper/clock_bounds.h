@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::keeper {
 

@@ -126,8 +126,8 @@ void Link::on_report(Instant now, const std::uint8_t* at) {
   if (board == board_) on_answer(now, number, taken, stamp - ago, ago);
   if (board == board_ && taken && number == planned_) wheels_behind_ = behind;
   // After a quick restart, the last program's command may still hold, and ours would be turned
-  // away.
-  if (is_first && number != 0)
+  // away. The first report may be an old one that waited in the line.
+  if ((is_first || !caught_up_) && number != 0)
     boot_->may_move_until = stamp - ago + Duration(LEASH_KEEPER_LONGEST_US);
   if (!boot_->clock.stamped_before(stamp, now)) boot_->doubts = kAnswersToTrustClock;
 
@@ -166,6 +166,7 @@ void Link::count_discards(const std::uint8_t* at) {
 }
 
 std::optional<Frame> Link::hello(Instant now) {
+  caught_up_ = true;
   const bool is_heard = health_.limits && boot_->arrived > now - kSilence;
   if (is_heard || hello_at_ > now - kHelloEvery) return std::nullopt;
   hello_at_ = now;

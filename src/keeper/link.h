@@ -150,6 +150,7 @@ class Link {
   bool poor_ = false;
   int slowness_ = 0;  // Up by one for each slow answer, and down for each quick one.
   Instant hello_at_ = Instant::min();
+  bool caught_up_ = false;  // With what the line held as this program began.
   Instant other_version_at_ = Instant::min();
   Instant other_board_at_ = Instant::min();
 };

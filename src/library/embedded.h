@@ -1,8 +1,8 @@
 // What the Python module, which holds the whole library, may do beyond its public interface.
 #pragma once
 
-#include "guard/units.h"
 #include "leash/robot.h"
+#include "units/units.h"
 
 namespace leash {
 

@@ -7,7 +7,7 @@
 
 #include "bases/deployed_keeper.h"
 #include "bases/descriptor_base.h"
-#include "host/robot/stop_latch.h"
+#include "host/robot/motors/stop_latch.h"
 #include "leash/robot.h"
 
 namespace leash {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "guard/units.h"
 #include "io/disk/disk.h"
+#include "units/units.h"
 
 namespace leash::log {
 

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "guard/units.h"
 #include "log/record.pb.h"
+#include "units/units.h"
 
 namespace leash::log {
 

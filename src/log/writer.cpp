@@ -9,8 +9,8 @@
 
 #include "base/try.h"
 #include "log/block.h"
-#include "log/history.h"
 #include "log/mark.h"
+#include "log/read/history.h"
 
 namespace leash::log {
 namespace {

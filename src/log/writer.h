@@ -7,11 +7,11 @@
 #include <string>
 
 #include "base/result.h"
-#include "guard/units.h"
 #include "io/disk/disk.h"
 #include "log/recap.h"
 #include "log/record.pb.h"
 #include "log/segment.h"
+#include "units/units.h"
 
 namespace leash::log {
 

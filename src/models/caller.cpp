@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/try.h"
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 #include "models/output.h"
 
 namespace leash::models {
@@ -25,16 +25,25 @@ bool is_echo(const Tensors& inputs, const Tensors& outputs, const std::string& n
 
 // Rows are decoded side by side, since all of them wait for the last.
 std::vector<Result<Tensors>> make_rows(const Config& config,
-                                       std::span<const wire::Observation> rows, Duration budget) {
+                                       std::span<const wire::Observation> rows, Duration budget,
+                                       EarlyInputs* early) {
   constexpr std::size_t kThreads = 4;
   std::vector<Result<Tensors>> inputs(rows.size());
+  std::vector<std::size_t> due;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (std::optional made = early == nullptr ? std::nullopt : early->take(rows[row])) {
+      inputs[row] = *std::move(made);
+    } else {
+      due.push_back(row);
+    }
+  }
   const auto make_from = [&](std::size_t first) {
-    for (std::size_t row = first; row < rows.size(); row += kThreads) {
-      inputs[row] = make_inputs(config, rows[row], budget);
+    for (std::size_t nth = first; nth < due.size(); nth += kThreads) {
+      inputs[due[nth]] = make_inputs(config, rows[due[nth]], budget);
     }
   };
   std::vector<std::jthread> helpers;
-  for (std::size_t first = 1; first < std::min(kThreads, rows.size()); ++first) {
+  for (std::size_t first = 1; first < std::min(kThreads, due.size()); ++first) {
     helpers.emplace_back(make_from, first);
   }
   make_from(0);
@@ -161,7 +170,8 @@ It answers a call that has no {}. If that input is what it cannot take, add "req
 
 Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> rows,
                                             Duration timeout, std::optional<Duration> budget) {
-  const std::vector<Result<Tensors>> inputs = make_rows(config_, rows, budget.value_or(timeout));
+  const std::vector<Result<Tensors>> inputs =
+      make_rows(config_, rows, budget.value_or(timeout), early_);
   std::vector<const Tensors*> members;
   for (const Result<Tensors>& row : inputs) {
     if (row) members.push_back(&*row);

@@ -8,6 +8,7 @@
 
 #include "models/client.h"
 #include "models/echoes.h"
+#include "models/inputs/early_inputs.h"
 #include "server/model.h"
 
 namespace leash::models {
@@ -16,8 +17,8 @@ namespace leash::models {
 class Caller {
  public:
   // All must outlive it.
-  Caller(const Config& config, Client& client, Echoes& seen)
-      : config_(config), client_(client), seen_(seen) {}
+  Caller(const Config& config, Client& client, Echoes& seen, EarlyInputs* early = nullptr)
+      : config_(config), client_(client), seen_(seen), early_(early) {}
 
   struct WarmUp {
     Tensors outputs;
@@ -53,6 +54,7 @@ class Caller {
   const Config& config_;
   Client& client_;
   Echoes& seen_;
+  EarlyInputs* early_;
   std::string version_;  // In the warm-up.
   Echoes::Names echoes_;
   bool was_answered_ = false;

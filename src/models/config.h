@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "base/unnamed.h"
-#include "guard/units.h"
 #include "models/tensor.h"
 #include "models/url.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 #include "wire/network.h"
 

@@ -11,9 +11,9 @@
 #include "base/try.h"
 #include "guard/limits.h"
 #include "models/caller.h"
-#include "models/image.h"
-#include "models/inputs.h"
-#include "models/npy.h"
+#include "models/formats/npy.h"
+#include "models/inputs/image.h"
+#include "models/inputs/inputs.h"
 #include "models/output.h"
 
 namespace leash::models {

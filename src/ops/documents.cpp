@@ -9,8 +9,8 @@
 #include "base/time.h"
 #include "guard/refusal.h"
 #include "log/hindrance.h"
-#include "ops/orders.h"
-#include "ops/versions.h"
+#include "ops/fleet/orders.h"
+#include "ops/fleet/versions.h"
 
 namespace leash::ops {
 namespace {

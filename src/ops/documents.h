@@ -1,11 +1,11 @@
-// The JSON that a watcher serves. docs/operating.md lists the keys of all but the page's own.
+// The JSON that a watcher serves. docs/monitoring.md lists the keys of all but the page's own.
 #pragma once
 
 #include <cstddef>
 #include <limits>
 #include <nlohmann/json.hpp>
 
-#include "ops/region.h"
+#include "ops/fleet/region.h"
 
 namespace leash::ops {
 

@@ -8,9 +8,9 @@
 #include <thread>
 #include <vector>
 
-#include "guard/units.h"
 #include "io/disk/descriptor.h"
 #include "io/net/address.h"
+#include "units/units.h"
 
 namespace leash::ops {
 

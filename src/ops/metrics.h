@@ -1,4 +1,4 @@
-// A node's state in Prometheus's text format. docs/operating.md lists the metrics.
+// A node's state in Prometheus's text format. docs/monitoring.md lists the metrics.
 #pragma once
 
 #include <string>
@@ -7,8 +7,8 @@
 
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
-#include "ops/odometer.h"
-#include "ops/region.h"
+#include "ops/fleet/region.h"
+#include "ops/node/odometer.h"
 
 namespace leash::ops {
 

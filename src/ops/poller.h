@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "guard/units.h"
 #include "ops/state.pb.h"
+#include "units/units.h"
 
 namespace leash::ops {
 

@@ -6,7 +6,7 @@
 #include "guard/limits.h"
 #include "io/clock.h"
 #include "ops/documents.h"
-#include "ops/orders.h"
+#include "ops/fleet/orders.h"
 
 namespace leash::ops {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "base/result.h"
+#include "ops/fleet/verdict.h"
 #include "ops/poller.h"
-#include "ops/verdict.h"
 
 namespace leash::ops {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "orders/book.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::orders {
 

@@ -42,7 +42,7 @@ Restraint parse(const Json& saved) {
 
 std::vector<Restraint> parse_all(std::string_view saved) {
   try {
-    const Json list = Json::parse(saved);
+    const Json list = parse_saved(saved);
     std::vector<Restraint> all;
     for (const Json& one : list.get_ref<const Json::array_t&>()) all.push_back(parse(one));
     return all;
@@ -52,6 +52,13 @@ std::vector<Restraint> parse_all(std::string_view saved) {
 }
 
 }  // namespace
+
+Json parse_saved(std::string_view text) {
+  return Json::parse(text, [](int /*depth*/, Json::parse_event_t /*event*/, Json& value) {
+    if (value.is_number_float()) value = nullptr;
+    return true;
+  });
+}
 
 std::string Restraint::describe() const {
   const std::string speed =

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -94,5 +95,9 @@ class Set {
   std::uint64_t ids_ = 0;
   std::vector<Restraint> all_;  // The oldest first.
 };
+
+// As Json::parse(), for a file whose numbers are all integers. Any other becomes null, and so
+// throws where it is read: one like 1e30 has no defined conversion.
+nlohmann::json parse_saved(std::string_view text);
 
 }  // namespace leash::orders

@@ -201,6 +201,10 @@ PYBIND11_MODULE(leash, module) {
   bind_operator(module);
   // Only a model's process has to have the packages that these need.
   module.def("__getattr__", [](const std::string& name) -> py::object {
+    if (name == "deadline_base") {
+      throw py::attribute_error(
+          "deadline_base is gone: use descriptor_base or a keeper. See docs/bases.md");
+    }
     if (name != "serve" && name != "ServedModel" && name != "noise") {
       throw py::attribute_error("module 'leash' has no attribute '" + name + "'");
     }

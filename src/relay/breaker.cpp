@@ -7,7 +7,6 @@ namespace {
 constexpr double kMostEvidence = 1.25;
 constexpr double kForgivenEvidence = 0.5;
 constexpr int kLongestRun = 100;
-constexpr Duration kLongestDeafness = 1min;
 constexpr std::size_t kMaxReasonBytes = 200;
 
 }  // namespace
@@ -18,7 +17,7 @@ void Breaker::add_success(Instant now) {
   best_run_ = std::max(best_run_, run_);
   cause_ = wire::NO_CAUSE;
   deaf_until_ = last_good_ = now;
-  wait_ = kFirstWait;
+  deafness_.clear();
 }
 
 void Breaker::add_failure(Instant now, wire::Cause cause, double weight, std::string_view reason) {
@@ -37,8 +36,7 @@ void Breaker::forgive() {
 
 bool Breaker::take_news_of_mend(Instant now) {
   if (!out() || now < deaf_until_) return false;
-  deaf_until_ = now + wait_;
-  wait_ = std::min(2 * wait_, kLongestDeafness);
+  deaf_until_ = now + deafness_.lengthen();
   forgive();
   return true;
 }

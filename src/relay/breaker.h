@@ -7,7 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include "guard/units.h"
+#include "base/backoff.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {
@@ -44,8 +45,6 @@ class Breaker {
   [[nodiscard]] std::string reason() const { return cause_ == wire::NO_CAUSE ? "" : reason_; }
 
  private:
-  static constexpr Duration kFirstWait = 2s;
-
   double evidence_ = 0;
   int run_ = 0;  // Of successes, or if negative, of failures.
   int best_run_ = 0;
@@ -53,7 +52,7 @@ class Breaker {
   Instant last_good_ = Instant::min();
   Instant last_wrong_ = Instant::min();
   Instant deaf_until_ = Instant::min();
-  Duration wait_ = kFirstWait;
+  Backoff deafness_{2s, 1min};
   std::string reason_;
 };
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

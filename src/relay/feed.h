@@ -2,9 +2,8 @@
 // its digest, and is sent the whole for as long as it is behind.
 #pragma once
 
-#include <algorithm>
-
-#include "wire/channel.h"
+#include "base/backoff.h"
+#include "wire/transport/channel.h"
 
 namespace leash::relay {
 
@@ -13,22 +12,21 @@ class Feed {
   // True if it sent that.
   bool serve(Instant now, bool behind, const wire::Envelope& whole, wire::Channel& channel) {
     if (!behind || now < next_) return false;
-    next_ = now + gap_;
-    gap_ = std::min(2 * gap_, kPeriod);
+    next_ = now + gap_.lengthen();
     channel.send(whole);
     return true;
   }
   // For an urgent change. The next goes at once, and is soon repeated.
   void hurry() {
     next_ = Instant::min();
-    gap_ = 15ms;
+    gap_ = Backoff(15ms, kPeriod);
   }
 
  private:
   static constexpr Duration kPeriod = 450ms;
 
   Instant next_ = Instant::min();
-  Duration gap_ = kPeriod;
+  Backoff gap_{kPeriod, kPeriod};
 };
 
 }  // namespace leash::relay

@@ -5,7 +5,7 @@
 #include <array>
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "guard/units.h"
 #include "relay/histogram.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {
@@ -144,6 +144,7 @@ struct View {
   std::set<std::uint64_t> drained_elsewhere;  // Boots of servers that other relays heard drain.
   std::map<std::string, std::string> relays;  // Addresses by name, this relay's too.
   std::vector<std::string> doubled_relays;    // Names that two running relays use.
+  std::set<std::string> absent_seeds;         // Addresses that it was given, with no relay there.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
   std::map<std::string, Outcomes> outcomes;     // By model version.
   Histogram model_latency;                      // From a request to its answer.

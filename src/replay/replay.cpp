@@ -7,6 +7,8 @@
 #include <cmath>
 
 #include "base/csv.h"
+#include "base/line_up.h"
+#include "base/time.h"
 #include "base/try.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
@@ -47,19 +49,15 @@ struct Difference {
 // rounding of a step's length must not pair it with its neighbour, so a brief overlap is left out.
 Difference compare(const log::Schedule& logged, const wire::Plan& plan) {
   const std::vector<Velocity> old = log::unpack(logged.steps());
-  const double old_s = std::max(logged.step_us(), 1U) / 1e6;
-  const double new_s = plan.step_us() / 1e6;
-  const auto old_steps = static_cast<int>(old.size());
-  Difference most{.longer_s = plan.linear_um_s_size() * new_s - old_steps * old_s};
-  for (int i = 0, j = 0; i < old_steps && j < plan.linear_um_s_size();
-       ++((i + 1) * old_s < (j + 1) * new_s ? i : j)) {
-    const double overlap =
-        std::min((i + 1) * old_s, (j + 1) * new_s) - std::max(i * old_s, j * new_s);
-    if (overlap < std::min(old_s, new_s) / 3) continue;
+  const Duration old_step(std::max(logged.step_us(), 1U)), step(plan.step_us());
+  const Duration old_length = old_step * std::ssize(old), length = step * plan.linear_um_s_size();
+  Difference most{.longer_s = to_seconds(length - old_length)};
+  line_up(old_step, step, std::min(old_length, length), [&](int i, int j, Duration overlap) {
+    if (3 * overlap < std::min(old_step, step)) return;
     most.m_s = std::max(most.m_s, std::abs(plan.linear_um_s(j) / 1e6 - old[i].linear_um_s / 1e6));
     most.rad_s =
         std::max(most.rad_s, std::abs(plan.angular_urad_s(j) / 1e6 - old[i].angular_urad_s / 1e6));
-  }
+  });
   return most;
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/outline.h"
+#include "log/read/outline.h"
 #include "log/writer.h"
 
 namespace leash::retention {

@@ -5,7 +5,7 @@
 
 #include "base/quotes.h"
 #include "base/try.h"
-#include "log/history.h"
+#include "log/read/history.h"
 #include "log/space.h"
 
 namespace leash::retention {
@@ -42,8 +42,13 @@ Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
   trouble_ = {};
   const std::span sealed = std::span(segments).first(segments.size() - (has_open ? 1 : 0));
   const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
-  // Only when it has to call anyway, which is after each seal.
-  if (archive != nullptr && std::ranges::any_of(sealed, is_new)) TRY(check_some(*archive, sealed));
+  // Only when it has to call anyway.
+  if (archive != nullptr && std::ranges::any_of(sealed, is_new)) {
+    TRY(check_some(*archive, sealed));
+  } else if (archive != nullptr && !sealed.empty() && (log_has_ended || has_unsent_blocks())) {
+    // This one goes by the size alone, so neither end reads the segment.
+    TRY(check(*archive, {sealed.back().name, sealed.back().bytes}, false));
+  }
   // Deleting past one that has to stay leaves a gap, so that is done only for room.
   std::size_t in_turn = expired;
   for (std::size_t i = 0; i < sealed.size(); ++i) {
@@ -71,6 +76,11 @@ Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
     TRY(copy(*archive, {newest.name, newest.bytes}, true));
   }
   return trouble_;
+}
+
+bool Archiver::has_unsent_blocks() {
+  return log::read_intact_bytes(disk_, open_.name, open_.intact).value_or(0) > open_.sent &&
+         !open_.unwanted;
 }
 
 Result<> Archiver::send_open(ArchiveLink& archive, const std::string& name) {
@@ -128,14 +138,18 @@ Result<> Archiver::check_some(ArchiveLink& archive, std::span<const log::Segment
   const std::string reached = due.back().name;
   due.push_back(newest);
   for (const io::FileInfo& file : due) {
-    if (TRY(copy(archive, file, true)) != Copy::kSent) continue;
-    copied_.clear();
-    trusts_sizes_ = false;
-    ++losses_;
-    break;
+    if (!TRY(check(archive, file, true))) break;
   }
   last_checked_ = reached;
   return {};
+}
+
+Result<bool> Archiver::check(ArchiveLink& archive, const io::FileInfo& copied, bool must_confirm) {
+  if (TRY(copy(archive, copied, must_confirm)) != Copy::kSent) return true;
+  copied_.clear();
+  trusts_sizes_ = false;
+  ++losses_;
+  return false;
 }
 
 Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& segment,

@@ -43,11 +43,14 @@ class Archiver {
   enum class Copy : std::uint8_t { kSkipped, kHeld, kSent };
 
   Result<> check_some(ArchiveLink& archive, std::span<const log::Segment> sealed);
+  // False if the archive had lost it. Every segment is then offered again.
+  Result<bool> check(ArchiveLink& archive, const io::FileInfo& copied, bool must_confirm);
   // Skipped if the trouble is this segment's own. An error if it is the archive's.
   Result<Copy> copy(ArchiveLink& archive, const io::FileInfo& segment, bool must_confirm);
   // Brings the archive's copy of the open segment up to `bytes`. Only the archive's trouble fails
   // it.
   Result<> send_parts(ArchiveLink& archive, std::uint64_t bytes);
+  bool has_unsent_blocks();
   Result<> send_open(ArchiveLink& archive, const std::string& name);
   Copy skip(const std::string& name, const Error& why);
 

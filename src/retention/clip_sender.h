@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "log/clips.h"
+#include "log/images/clips.h"
 #include "retention/link.h"
 
 namespace leash::retention {

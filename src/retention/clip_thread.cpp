@@ -1,7 +1,5 @@
 #include "retention/clip_thread.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -18,60 +16,55 @@ constexpr Duration kLongestClipRest = 1s;
 
 }  // namespace
 
-ClipThread::ClipThread(io::Disk& disk, BootId boot, const ClipSettings& settings, io::Warn warn)
-    : warn_(std::move(warn)),
-      thread_([this, &disk, boot, settings,
-               now = io::system_clock().now()](const std::stop_token& stop) {
-        pthread_setname_np(pthread_self(), "leash-clips");
-        run({disk, boot, settings, now, io::system_clock().wall()}, stop);
-        const std::lock_guard lock(mutex_);
-        ended_ = true;
-        changed_.notify_all();
-      }) {}
+ClipThread::ClipThread(std::shared_ptr<io::Disk> disk, BootId boot, const ClipSettings& settings,
+                       io::Warn warn)
+    : thread_("leash-clips", std::move(warn),
+              [inbox = inbox_, disk = std::move(disk), boot, settings,
+               now = io::system_clock().now()](LooseThread::Tether& tether) {
+                run({*disk, boot, settings, now, io::system_clock().wall()}, *inbox, tether);
+              }) {}
 
 void ClipThread::add(Shot shot) {
   const std::size_t bytes = shot.bytes();
-  const std::lock_guard lock(mutex_);
-  if (waiting_bytes_ > kMaxWaitingShotBytes) return;
-  waiting_bytes_ += bytes;
-  waiting_.emplace_back(std::move(shot));
-  changed_.notify_all();
+  const std::lock_guard lock(inbox_->mutex);
+  if (inbox_->bytes > kMaxWaitingShotBytes) return;
+  inbox_->bytes += bytes;
+  inbox_->waiting.emplace_back(std::move(shot));
+  inbox_->changed.notify_all();
 }
 
 void ClipThread::begin(Incident incident) {
-  const std::lock_guard lock(mutex_);
-  if (++waiting_incidents_ <= kMaxWaitingIncidents) waiting_.emplace_back(std::move(incident));
-  changed_.notify_all();
+  const std::lock_guard lock(inbox_->mutex);
+  if (++inbox_->incidents <= kMaxWaitingIncidents)
+    inbox_->waiting.emplace_back(std::move(incident));
+  inbox_->changed.notify_all();
 }
 
-void ClipThread::await_end(Duration patience) {
-  std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, patience, [this] { return ended_; });
-}
-
-void ClipThread::run(Clipper clipper, const std::stop_token& stop) {
+void ClipThread::run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether) {
+  const std::stop_token stop = tether.stop();
   const io::Clock& clock = io::system_clock();
   Instant rested = clock.now();
   for (bool busy = false, ending = false; busy || !ending;) {
-    std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, busy ? rested - clock.now() : kLongestClipRest,
-                      [this] { return !waiting_.empty(); });
+    tether.note_progress();
+    std::unique_lock lock(inbox.mutex);
+    inbox.changed.wait_for(lock, stop, busy ? rested - clock.now() : kLongestClipRest,
+                           [&] { return !inbox.waiting.empty(); });
     // A camera that runs on must not draw the end out.
-    auto came = ending ? decltype(waiting_)() : std::exchange(waiting_, {});
+    auto came = ending ? decltype(inbox.waiting)() : std::exchange(inbox.waiting, {});
     ending = stop.stop_requested();
-    waiting_bytes_ = waiting_incidents_ = 0;
+    inbox.bytes = inbox.incidents = 0;
     lock.unlock();
     for (auto& one : came) {
       if (Shot* shot = std::get_if<Shot>(&one)) {
         clipper.add(std::move(*shot));
       } else if (const Result<> begun = clipper.begin(std::get<Incident>(one)); !begun) {
-        warn_("kept no clip of an incident: " + begun.error().message);
+        tether.warn("kept no clip of an incident: " + begun.error().message);
       }
     }
     const Instant start = clock.now();
     if (start < rested && !ending) continue;
     const Result<bool> wrote = clipper.write_some(start, clock.wall(), ending);
-    if (!wrote) warn_("lost a part of a clip: " + wrote.error().message);
+    if (!wrote) tether.warn("lost a part of a clip: " + wrote.error().message);
     busy = wrote.value_or(false);
     const Duration rest = wrote ? kRestsPerWrite * (clock.now() - start) : kLongestClipRest;
     rested = clock.now() + std::min(rest, kLongestClipRest);

@@ -2,21 +2,23 @@
 #pragma once
 
 #include <condition_variable>
+#include <memory>
 #include <mutex>
-#include <thread>
 #include <variant>
 #include <vector>
 
 #include "io/warnings.h"
 #include "retention/clipper.h"
+#include "retention/loose_thread.h"
 
 namespace leash::retention {
 
 // Any thread may call it.
 class ClipThread {
  public:
-  // `disk` must outlive it. The thread calls `warn`.
-  ClipThread(io::Disk& disk, BootId boot, const ClipSettings& settings, io::Warn warn);
+  // The thread calls `warn`.
+  ClipThread(std::shared_ptr<io::Disk> disk, BootId boot, const ClipSettings& settings,
+             io::Warn warn);
 
   // If the thread has fallen far behind, these are dropped.
   void add(Shot shot);
@@ -24,19 +26,21 @@ class ClipThread {
   // Has the clip that is under way written as far as it has come. Nothing is kept after that.
   void end() { thread_.request_stop(); }
   // Waits for that, for so long at most.
-  void await_end(Duration patience);
+  void await_end(Duration patience) { thread_.await_end(patience); }
 
  private:
-  void run(Clipper clipper, const std::stop_token& stop);
+  struct Inbox {
+    std::mutex mutex;
+    std::condition_variable_any changed;
+    std::vector<std::variant<Shot, Incident>> waiting;
+    std::size_t bytes = 0;
+    std::size_t incidents = 0;
+  };
 
-  const io::Warn warn_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::vector<std::variant<Shot, Incident>> waiting_;
-  std::size_t waiting_bytes_ = 0;
-  std::size_t waiting_incidents_ = 0;
-  bool ended_ = false;
-  std::jthread thread_;
+  static void run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether);
+
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  LooseThread thread_;
 };
 
 }  // namespace leash::retention

@@ -6,22 +6,15 @@
 
 #include "base/try.h"
 #include "log/block.h"
-#include "log/images.h"
+#include "log/images/images.h"
 
 namespace leash::retention {
 namespace {
 
-// The budget of this long can be saved up: 100 MB by default, or eight clips of 24 kB frames.
-constexpr Duration kAllowanceSpan = 6h;
 constexpr Duration kClipWritePeriod = 1s;
 constexpr Duration kLastFrameComesWithin = 1s;
 constexpr std::size_t kLargestWrite = 1'000'000;
 constexpr std::size_t kMostIncidentBytes = 16'000;
-
-// No 24 hours get more than `bytes_a_day`, with what was saved up before them.
-double accrued(const ClipSettings& settings, Duration time) {
-  return settings.bytes_a_day * to_seconds(time) / to_seconds(24h + kAllowanceSpan);
-}
 
 std::string block_of(const log::Image& image) {
   return log::encode_block(image.SerializeAsString());
@@ -39,25 +32,7 @@ Clipper::Clipper(io::Disk& disk, BootId boot, ClipSettings settings, Instant now
     : settings_(settings),
       boot_(boot),
       shelf_(disk, boot, settings.disk_bytes),
-      allowance_(accrued(settings, kAllowanceSpan)),
-      allowed_at_(now) {
-  WallTime last;
-  const auto pass_to = [&](WallTime time) {
-    accrue(std::chrono::abs(time - std::exchange(last, time)));
-  };
-  for (const log::ClipFile& clip : log::list_clips(disk).value_or(std::vector<log::ClipFile>())) {
-    pass_to(clip.made);
-    const std::uint64_t syncs = clip.bytes / kSyncBytes + 1;
-    allowance_ -= static_cast<double>(clip.bytes + syncs * log::kBytesForSync);
-  }
-  pass_to(wall);
-  // A clock that starts afresh at each boot must not keep a mark from its clip.
-  allowance_ = std::max(0.0, allowance_);
-}
-
-void Clipper::accrue(Duration time) {
-  allowance_ = std::min(accrued(settings_, kAllowanceSpan), allowance_ + accrued(settings_, time));
-}
+      budget_(disk, settings.bytes_a_day, now, wall) {}
 
 void Clipper::add(Shot shot) {
   for (std::size_t i = 0; i < shot.raws.size(); ++i) {
@@ -83,14 +58,7 @@ void Clipper::add(Shot shot) {
 }
 
 Result<> Clipper::begin(const Incident& incident) {
-  accrue(incident.at - std::exchange(allowed_at_, incident.at));
-  // One halt's clip may be larger than all the savings.
-  if (incident.is_mark ? allowance_ < 0 && last_was_mark_
-                       : allowance_ < accrued(settings_, kAllowanceSpan) / 2) {
-    return fail("{}clips_gb_a_day is spent for now",
-                incident.is_mark ? "" : "the half that halts may use of ");
-  }
-  last_was_mark_ = incident.is_mark;
+  TRY(budget_.admit(incident.at, incident.is_mark));
   forget_before(incident.at - kBefore);
   until_ = incident.at + kAfter;
   log::Image note;
@@ -104,6 +72,7 @@ Result<> Clipper::begin(const Incident& incident) {
 Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   if (now < next_write_ && !ending && !owes_a_whole_write()) return false;
   next_write_ = now + kClipWritePeriod;
+  budget_.tend(now, wall, ending);
   // Readers go by the time in a file's name, so a clock that is set also starts a new one.
   const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
   std::string blocks = is_aged ? "" : take_blocks();
@@ -120,7 +89,8 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
     end.set_ends_file(true);
     blocks += block_of(end);
   }
-  const Result<> written = write(wall, blocks);
+  const Result<> written = write(now, wall, blocks);
+  if (closes && written) budget_.sync();
   if (closes || !written) {
     file_.reset();
     file_bytes_ = goal_in_file_ = 0;
@@ -128,11 +98,11 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   return written.map([] { return true; });
 }
 
-Result<> Clipper::write(WallTime wall, const std::string& blocks) {
+Result<> Clipper::write(Instant now, WallTime wall, const std::string& blocks) {
   TRY(shelf_.leave_room());
   if (!file_) file_ = TRY(shelf_.create(wall));
   file_bytes_ += blocks.size();
-  allowance_ -= static_cast<double>(blocks.size() + log::kBytesForSync);
+  budget_.spend(now, wall, blocks.size() + log::kBytesForSync);
   return file_->append(blocks).and_then([&] { return file_->sync(); });
 }
 

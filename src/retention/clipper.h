@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "jpeg/encoder.h"
-#include "log/clips.h"
+#include "log/images/clips.h"
 #include "log/record.pb.h"
+#include "retention/clip_budget.h"
 
 namespace leash::retention {
 
@@ -47,7 +48,6 @@ class Clipper {
   // The log's next sync may wait behind this much, and one frame.
   static constexpr std::size_t kSyncBytes = 128'000;
 
-  // Recent clips on `disk` count against the budget, so restarts gain nothing.
   Clipper(io::Disk& disk, BootId boot, ClipSettings settings, Instant now, WallTime wall);
 
   void add(Shot shot);
@@ -63,13 +63,12 @@ class Clipper {
     std::size_t bytes = 0;
   };
 
-  void accrue(Duration time);
   [[nodiscard]] bool owes_a_frame() const;
   [[nodiscard]] bool owes_a_whole_write() const;
   Shot take(const std::deque<Held>::iterator& one);
   void forget_before(Instant captured);
   std::string take_blocks();
-  Result<> write(WallTime wall, const std::string& blocks);
+  Result<> write(Instant now, WallTime wall, const std::string& blocks);
 
   ClipSettings settings_;
   BootId boot_;
@@ -84,9 +83,7 @@ class Clipper {
   std::uint64_t file_bytes_ = 0;
   WallTime file_made_;
   std::uint64_t goal_in_file_ = 0;  // The digest of the last.
-  double allowance_;                // In bytes. A clip that has begun may overdraw it.
-  Instant allowed_at_;
-  bool last_was_mark_ = false;  // Of the incidents that got a clip.
+  ClipBudget budget_;
 };
 
 }  // namespace leash::retention

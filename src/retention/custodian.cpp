@@ -15,9 +15,9 @@
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/address.h"
-#include "log/image_budget.h"
-#include "log/images.h"
-#include "log/outline.h"
+#include "log/images/image_budget.h"
+#include "log/images/images.h"
+#include "log/read/outline.h"
 #include "retention/archiver.h"
 
 namespace leash::retention {
@@ -132,18 +132,22 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
   return disk;
 }
 
-Custodian::Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key,
-                     io::Warn warn)
-    : disk_(disk),
+Custodian::Custodian(std::shared_ptr<io::Disk> disk, BootId boot, CustodySettings settings,
+                     io::NodeKey key, io::Warn warn)
+    : disk_(std::move(disk)),
       boot_(boot),
       settings_(std::move(settings)),
       key_(std::move(key)),
       warnings_(std::move(warn)),
       clips_(settings_.clips.disk_bytes == 0
                  ? nullptr
-                 : std::make_unique<ClipThread>(disk, boot, settings_.clips,
+                 : std::make_unique<ClipThread>(disk_, boot, settings_.clips,
                                                 std::bind_front(&Custodian::warn, this))),
-      image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
+      image_thread_(
+          "leash-images", std::bind_front(&Custodian::warn, this),
+          [disk = disk_, settings = settings_, inbox = images_](LooseThread::Tether& tether) {
+            write_images(*disk, settings, *inbox, tether);
+          }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
 void Custodian::begin_last_call() {
@@ -169,10 +173,10 @@ void Custodian::finish() {
 
 void Custodian::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
-  const std::lock_guard lock(images_mutex_);
-  if (images_.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
-  images_.push_back(std::move(image));
-  images_came_.notify_one();
+  const std::lock_guard lock(images_->mutex);
+  if (images_->waiting.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
+  images_->waiting.push_back(std::move(image));
+  images_->came.notify_one();
 }
 
 void Custodian::film(Shot shot) {
@@ -189,23 +193,25 @@ void Custodian::set_key(const io::NodeKey& key) {
   key_ = key;
 }
 
-void Custodian::write_images(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "leash-images");
-  log::ImageRing ring(disk_, settings_.image_bytes);
-  log::ImageBudget budget(io::system_clock().now(), settings_.image_bytes_a_day);
+void Custodian::write_images(io::Disk& disk, const CustodySettings& settings, Images& inbox,
+                             LooseThread::Tether& tether) {
+  const std::stop_token stop = tether.stop();
+  log::ImageRing ring(disk, settings.image_bytes);
+  log::ImageBudget budget(io::system_clock().now(), settings.image_bytes_a_day);
   const auto check = [&](const Result<>& done) {
-    if (!done) warn("cannot keep images: " + done.error().message);
+    if (!done) tether.warn("cannot keep images: " + done.error().message);
   };
   auto sync_at = std::chrono::steady_clock::now();
   for (bool stopping = false; !stopping;) {
-    std::unique_lock lock(images_mutex_);
-    images_came_.wait_until(lock, stop, sync_at, [&] { return !images_.empty(); });
+    tether.note_progress();
+    std::unique_lock lock(inbox.mutex);
+    inbox.came.wait_until(lock, stop, sync_at, [&] { return !inbox.waiting.empty(); });
     stopping = stop.stop_requested();
-    std::vector<log::Image> images = std::exchange(images_, {});
+    std::vector<log::Image> images = std::exchange(inbox.waiting, {});
     lock.unlock();
     for (log::Image& image : images) {
       const std::uint64_t counted =
-          ring.bytes_sent() - std::min(ring.bytes_sent(), settings_.free_image_bytes);
+          ring.bytes_sent() - std::min(ring.bytes_sent(), settings.free_image_bytes);
       if (!budget.allows_another(io::system_clock().now(), counted)) break;
       check(ring.add(std::move(image)));
     }
@@ -226,8 +232,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   std::uint64_t told_losses = 0;
   double told_hours = -1;
   std::unique_lock lock(mutex_);
-  Archiver archiver(disk_, boot_, settings_.keep, key_.claim.identity.name);
-  ClipSender clip_sender(disk_);
+  Archiver archiver(*disk_, boot_, settings_.keep, key_.claim.identity.name);
+  ClipSender clip_sender(*disk_);
   while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
     const bool is_last = phase_ == Phase::kFinishing;

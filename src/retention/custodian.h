@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -55,8 +56,8 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
 // network.
 class Custodian {
  public:
-  // `disk` must outlive it.
-  Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key, io::Warn warn);
+  Custodian(std::shared_ptr<io::Disk> disk, BootId boot, CustodySettings settings, io::NodeKey key,
+            io::Warn warn);
   ~Custodian() { finish(); }
 
   // For when the log has ended. The archive then has `last_call_within` to take the rest.
@@ -71,18 +72,23 @@ class Custodian {
   void set_key(const io::NodeKey& key);
 
  private:
-  void write_images(const std::stop_token& stop);
+  struct Images {
+    std::mutex mutex;  // The thread of low priority never holds this one.
+    std::condition_variable_any came;
+    std::vector<log::Image> waiting;
+  };
+
+  static void write_images(io::Disk& disk, const CustodySettings& settings, Images& inbox,
+                           LooseThread::Tether& tether);
   void archive_segments(const std::stop_token& stop);
   bool send_clips(ClipSender& sender, ArchiveLink& link, bool is_last);
   void warn(const std::string& sentence);
 
-  io::Disk& disk_;
+  const std::shared_ptr<io::Disk> disk_;
   const BootId boot_;
   const CustodySettings settings_;
 
-  std::mutex images_mutex_;  // The thread of low priority never holds this one.
-  std::condition_variable_any images_came_;
-  std::vector<log::Image> images_;
+  const std::shared_ptr<Images> images_ = std::make_shared<Images>();
 
   std::mutex mutex_;
   std::condition_variable_any phase_changed_;
@@ -93,7 +99,7 @@ class Custodian {
 
   std::atomic<Instant> air_short_until_ = Instant::min();
   std::unique_ptr<ClipThread> clips_;
-  std::jthread image_thread_;
+  LooseThread image_thread_;
   std::jthread segment_thread_;
 };
 

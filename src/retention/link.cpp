@@ -41,7 +41,11 @@ class TlsLink final : public ArchiveLink {
   }
 
   Result<> connect() {
-    const auto look_up = [&](auto done) { lookup_.emplace(loop_, address_, done); };
+    const auto look_up = [&](auto done) {
+      lookup_.emplace(address_, [this, done](const io::Lookup::Answer& answer) {
+        loop_.post([done, answer] { done(answer); });
+      });
+    };
     Result<> connected;
     for (const io::Address& address : TRY(await<std::vector<io::Address>>(look_up))) {
       connected = await([&](auto done) { channel_.connect(address, done); });

@@ -7,7 +7,7 @@
 #include <functional>
 #include <optional>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::robot {
 

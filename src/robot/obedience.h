@@ -10,8 +10,8 @@
 
 #include "orders/carrier.h"
 #include "orders/set.h"
-#include "robot/pilot.h"
-#include "wire/channel.h"
+#include "robot/pilot/pilot.h"
+#include "wire/transport/channel.h"
 
 namespace leash::robot {
 

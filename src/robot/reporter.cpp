@@ -41,9 +41,9 @@ wire::Progress progress_of(Instant now, const Pilot& pilot) {
 
 void Reporter::on_frame(Instant now, Instant captured, std::size_t bytes,
                         std::span<const float> state) {
-  frame_bytes_ += (static_cast<double>(bytes) - frame_bytes_) / (frame_bytes_ > 0 ? 8 : 1);
+  frame_bytes_.add(static_cast<double>(bytes), frame_bytes_.get() > 0 ? 8 : 1);
   camera_.on_frame(captured);
-  camera_lag_ += (now - captured - camera_lag_) / (camera_.period() > 0s ? 8 : 1);
+  camera_lag_.add(now - captured, camera_.period() > 0s ? 8 : 1);
   if (state.size() >= 3) {
     telemetry_.set_x_m(state[0]);
     telemetry_.set_y_m(state[1]);
@@ -83,13 +83,13 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_min_radius_um(static_cast<std::uint32_t>(limits.min_radius_um));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
-  profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_));
+  profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_.get()));
   if (const std::size_t interface = to.channel.interface_use().frames; interface > 0) {
     profile.mutable_radio()->set_cell(fmt::format("interface {}", interface + 1));
   } else if (!radio_.cell().empty()) {
     *profile.mutable_radio() = radio_;
   }
-  profile.set_camera_us(wire::to_wire(camera_lag_));
+  profile.set_camera_us(wire::to_wire(camera_lag_.get()));
   profile.set_round_trip_us(wire::to_wire(to.path().round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
   profile.set_model_version(pilot_.pin().version);

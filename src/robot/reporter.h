@@ -6,9 +6,10 @@
 #include <string_view>
 #include <utility>
 
-#include "robot/attachment.h"
+#include "base/fading_mean.h"
 #include "robot/camera_period.h"
-#include "robot/pilot.h"
+#include "robot/pilot/pilot.h"
+#include "robot/relays/attachment.h"
 #include "wire/farewell.h"
 
 namespace leash::robot {
@@ -58,8 +59,8 @@ class Reporter {
 
   const Pilot& pilot_;
   CameraPeriod camera_;
-  Duration camera_lag_{};
-  double frame_bytes_ = 0;
+  FadingMean<Duration> camera_lag_;
+  FadingMean<> frame_bytes_;
   wire::Radio radio_;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <mutex>
 
-#include "host/robot/motor_base.h"
-#include "host/robot/stop_latch.h"
+#include "host/robot/motors/motor_base.h"
+#include "host/robot/motors/stop_latch.h"
 #include "ros/dds/dds.h"
 #include "ros/publisher.h"
 #include "ros/pulse.h"

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 
 namespace leash::ros {
 namespace {

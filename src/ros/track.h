@@ -6,7 +6,7 @@
 #include <boost/circular_buffer.hpp>
 #include <optional>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::ros {
 

@@ -191,7 +191,7 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_model_version(version_);
   offer.set_serving(serving() && !shadow_);
   if (shadow_) offer.set_shadow_slots(serving() ? model_.capacity().slots : 0);
-  offer.set_leaving(leaving());
+  offer.set_leaving(leaving() || shadow_);
   for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
   offer.set_slots(model_.capacity().slots);
   offer.set_timed(model_.timed());

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "guard/units.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::server {
@@ -93,6 +93,9 @@ class Model {
   virtual void open(Instant now, ModelListener& listener) = 0;
   // The server never runs more calls at once than it has slots.
   virtual void start(Instant now, const ModelCall& call) = 0;
+  // A call that waits for its slot has this row, so work that needs no slot may begin. The row may
+  // never come.
+  virtual void prepare(const wire::Observation& /*row*/) {}
   // A wish, which most real models cannot grant. The call may have just ended.
   virtual void cancel(Instant now, CallId call) = 0;
   // Offers an idle slot to a model that has not answered of late, so that it can see whether it

@@ -43,14 +43,13 @@ class Broker::Line {
     pthread_setname_np(pthread_self(), "leash-mqtt");
     while (!closing_) {
       try {
-        connect();
+        connect_unshared();
         serve();
       } catch (const std::runtime_error& error) {
         tell([&](const Client& client) { client.on_lost(error.what()); });
       }
       session_ = {};
-      const Instant again = io::system_clock().now() + kPauseMs * 1ms;
-      while (!closing_ && io::system_clock().now() < again) wait(-1, 0);
+      pause();
     }
     ended_.set_value();
   }
@@ -73,6 +72,7 @@ class Broker::Line {
  private:
   struct Session {
     std::shared_ptr<mosquitto> handle;
+    std::shared_ptr<const void> kept_from_children;
     std::string trouble;  // The library's codes are vague, and its log says more.
     bool refused = false;
     bool subscribed = false;
@@ -112,6 +112,25 @@ class Broker::Line {
                              report.retained);
   }
 
+  // A child of the program would keep the connection open after the robot's death, and so hold back
+  // the last will. One that was forked while the library dialled has it already.
+  void connect_unshared() {
+    constexpr int kMostDials = 4;
+    for (int dials = 1;; ++dials) {
+      const std::uint64_t forks = io::count_forks();
+      connect();
+      if (io::count_forks() == forks || dials == kMostDials) return;
+      mosquitto_disconnect(handle());
+      session_ = {};
+      pause();  // A pool's other workers follow.
+    }
+  }
+
+  void pause() {
+    const Instant again = io::system_clock().now() + kPauseMs * 1ms;
+    while (!closing_ && io::system_clock().now() < again) wait(-1, 0);
+  }
+
   // The session is clean, so the broker keeps no order for a robot that is away.
   void connect() {
     static const int kStarted = mosquitto_lib_init();
@@ -128,8 +147,8 @@ class Broker::Line {
     check(mosquitto_will_set(handle(), will.topic.c_str(), static_cast<int>(will.text.size()),
                              will.text.data(), will.qos, will.retained));
     check(mosquitto_connect(handle(), settings_.host.c_str(), settings_.port, kKeepAliveS));
-    // A child of the program would keep the connection open after the robot's death.
     fcntl(mosquitto_socket(handle()), F_SETFD, FD_CLOEXEC);
+    session_.kept_from_children = io::keep_from_children(mosquitto_socket(handle()));
   }
 
   void secure() {

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::wire {
 

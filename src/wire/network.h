@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::wire {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::wire {
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "archive/intake.h"
-#include "log/history.h"
+#include "log/read/history.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
@@ -328,6 +328,19 @@ TEST_F(RunningRobot, SendsAllAgainToAnArchiveThatHasLostItsDisk) {
   round();
   EXPECT_TRUE(all_is_archived());
   EXPECT_EQ(archiver.losses(), 1);
+}
+
+TEST_F(RunningRobot, RefillsAnArchiveAtItsNextCallOrAtItsExit) {
+  for (const bool exits : {false, true}) {
+    for (const auto& [name, bytes] : files_of(archive)) ASSERT_TRUE(archive.remove(name));
+    const std::size_t segments = files_of(robot).size();
+    if (!exits) drive.run(61s);
+    ASSERT_EQ(files_of(robot).size(), segments);
+    DirectLink link(archive);
+    ASSERT_TRUE(archiver.run(&link, exits));
+    EXPECT_TRUE(all_is_archived());
+  }
+  EXPECT_EQ(archiver.losses(), 2);
 }
 
 TEST_F(RunningRobot, FindsACopyThatWasZeroedLongBeforeItsOwnIsDue) {

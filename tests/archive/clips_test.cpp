@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/intake.h"
-#include "log/images.h"
+#include "log/images/images.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 #include "retention/clip_sender.h"
@@ -23,6 +23,9 @@ class Clips : public testing::Test {
 
   struct Card : log::rig::FlakyDisk {
     Result<std::uint64_t> free_bytes() override { return free; }
+    void jot(const std::string& name, std::string_view bytes) override {
+      log::rig::put(memory, name, std::string(bytes));
+    }
     std::uint64_t free = 1'000'000'000;
   };
 
@@ -111,6 +114,45 @@ TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
   EXPECT_TRUE(halt());
 }
 
+TEST_F(Clips, ABoardWithNoClockEarnsItsBudgetOnlyByRunning) {
+  settings_.bytes_a_day = 50e6;
+  const Duration set = clock_ahead_;
+  const auto boot_unset = [&] {
+    clock_ahead_ = -now_.time_since_epoch();
+    boot();
+  };
+  boot();
+  film(20s, 24'000);
+  ASSERT_TRUE(mark());
+  film(20s, 24'000);
+  boot_unset();
+  film(11min);
+  EXPECT_FALSE(mark());
+  clock_ahead_ = set;
+  boot();
+  EXPECT_FALSE(mark());
+  for (int hour = 0; hour < 10; ++hour) {
+    boot_unset();
+    now_ += 1h;
+    film(1s);
+  }
+  boot_unset();
+  EXPECT_TRUE(halt());
+}
+
+TEST_F(Clips, TheBudgetGrowsWhileARobotWithAClockIsOff) {
+  settings_.bytes_a_day = 50e6;
+  boot();
+  film(20s, 12'000);
+  ASSERT_TRUE(halt());
+  film(20s, 12'000);
+  boot();
+  EXPECT_FALSE(halt());
+  now_ += 6h;
+  boot();
+  EXPECT_TRUE(halt());
+}
+
 TEST_F(Clips, AHaltThatOverdrawsTheBudgetLeavesAMarkItsClip) {
   settings_.bytes_a_day = 50e6;
   boot();
@@ -160,7 +202,7 @@ TEST_F(Clips, GiveWayToNewerOnesAndToTheLog) {
   card_.free = 1'000'000;
   ASSERT_TRUE(mark());
   film(20s);
-  EXPECT_EQ(bytes_on_card(), 0);
+  EXPECT_THAT(log::rig::files_of(card_), testing::ElementsAre(testing::Key(kClipBudgetName)));
 }
 
 TEST_F(Clips, AFailedWriteLosesOnlyItsOwnFrames) {

@@ -1,5 +1,5 @@
 // An archive's folder for a robot whose disk was replaced, and what a reader makes of it.
-#include "log/history.h"
+#include "log/read/history.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 
 #include "archive/intake.h"
 #include "log/block.h"
-#include "log/reader.h"
+#include "log/read/reader.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "rig/disk/memory_disk.h"

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "archive/intake.h"
-#include "log/history.h"
+#include "log/read/history.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/intake.h"
-#include "log/history.h"
+#include "log/read/history.h"
 #include "log/replayed.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"

@@ -13,8 +13,8 @@
 
 #include "io/disk/posix_disk.h"
 #include "io/net/socket_address.h"
-#include "log/images.h"
-#include "log/manifest.h"
+#include "log/images/images.h"
+#include "log/read/manifest.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
@@ -39,6 +39,8 @@ using testing::HasSubstr;
 constexpr double kUnpaced = 1e12;
 
 Result<> anyone(const io::Claim& /*claim*/) { return {}; }
+
+std::shared_ptr<io::Disk> lent(io::Disk& disk) { return {std::shared_ptr<void>(), &disk}; }
 
 class Archive : public testing::Test {
  protected:
@@ -98,7 +100,7 @@ class Archive : public testing::Test {
 TEST_F(Archive, ACustodianGivesTheRingsRoomToTheLogThoughNoImageComes) {
   log::rig::put(disk, "0000000001.leashimg", "old images");
   disk.set_full(true);
-  const Custodian custodian(disk, BootId{4}, {.keep = std::chrono::days(30)}, key,
+  const Custodian custodian(lent(disk), BootId{4}, {.keep = std::chrono::days(30)}, key,
                             [](const std::string&) {});
   for (int i = 0; i < 3000 && files_of(disk) != written; ++i) std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(files_of(disk) == written);
@@ -110,7 +112,7 @@ TEST_F(Archive, ClipsFollowTheLogAndGoFarSlowerWhileTheRadioIsShort) {
   start();
   const Instant began = io::system_clock().now();
   Custodian custodian(
-      disk, BootId{4},
+      lent(disk), BootId{4},
       {.archive = address, .bytes_per_s = 1e6, .keep = std::chrono::days(30), .period = 500ms}, key,
       [](const std::string&) {});
   custodian.film({.captured = began, .short_of_air = true});
@@ -237,7 +239,7 @@ TEST_F(Archive, ACustodianWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
   std::once_flag once;
   {
     Custodian custodian(
-        disk, BootId{4}, {.archive = address, .bytes_per_s = kUnpaced, .period = 10ms},
+        lent(disk), BootId{4}, {.archive = address, .bytes_per_s = kUnpaced, .period = 10ms},
         {key.claim, io::random_secret()},
         [&](const std::string& what) { std::call_once(once, [&] { warning.set_value(what); }); });
     EXPECT_THAT(warning.get_future().get(), HasSubstr("old logs are piling up"));
@@ -268,7 +270,7 @@ TEST_F(Archive, ACustodianWarnsTwoDaysBeforeTheDiskIsFull) {
     Result<std::uint64_t> free_bytes() override { return 200'000'000; }
   } small;
   std::promise<std::string> warning;
-  const Custodian custodian(small, BootId{4}, {.keep = std::chrono::days(30)}, key,
+  const Custodian custodian(lent(small), BootId{4}, {.keep = std::chrono::days(30)}, key,
                             [&](const std::string& what) { warning.set_value(what); });
   EXPECT_THAT(warning.get_future().get(), HasSubstr("room for 40 h of driving"));
 }
@@ -277,7 +279,7 @@ TEST_F(Archive, ACustodianWarnsTwoDaysBeforeTheDiskIsFull) {
 TEST_F(Archive, ACustodianStopsInMidTransfer) {
   start();
   {
-    const Custodian custodian(disk, BootId{4},
+    const Custodian custodian(lent(disk), BootId{4},
                               {.archive = address, .bytes_per_s = 1, .last_call_within = 10ms}, key,
                               [](const std::string&) {});
     while (!std::filesystem::exists(config.folder / "pickers:7" / "incoming.part")) {

@@ -2,7 +2,7 @@
 #include "audit/doctor.h"
 #include "guard/limiter.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/motion.h"
+#include "lab/audit/promises/motion.h"
 #include "lab/report/conclude.h"
 
 namespace leash::audit {
@@ -54,8 +54,29 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
   }
 }
 
-TEST(Bases, AStampedWriteThatFrozePastItsTickIsHeldToTheCommandBefore) {
-  Doctor run(with_frozen_writes(kTimeout), "stamped");
+// The base has braked to rest since the command of tick 0.
+auto breaches_by_frozen_write(bool has_limiter, Tick tick, Source source, Velocity command) {
+  Verdict verdict;
+  MotionJudge judge("picker", guard::with_stamped_deadlines({}, 10ms), verdict);
+  if (has_limiter) judge.note_limiter();
+  const auto see = [&](Motor row, Duration late) {
+    const Instant start = Instant(1s) + row.tick * kTickPeriod;
+    row.sent = row.valid_until = start + late;
+    judge.see(row, start, start, guard::kNoSpeedLimit);
+  };
+  see({.velocity = {600'000, 0}, .base_before = {600'000, 0}, .source = Source::kPlan}, 0ms);
+  see({.tick = 10, .source = Source::kWatchdog}, 0ms);
+  see({.tick = tick, .velocity = command, .source = source}, 21ms);
+  return verdict.broken[kBounded].count;
+}
+
+TEST(Bases, AStampedWriteThatFrozePastItsTickJerksABaseThatHasNoLimiter) {
+  EXPECT_EQ(breaches_by_frozen_write(false, 1, Source::kPlan, {600'000, 0}), 1);
+  EXPECT_EQ(breaches_by_frozen_write(true, 1, Source::kPlan, {600'000, 0}), 0);
+}
+
+TEST(Bases, BehindALimiterAWriteThatFrozeIsHeldToTheCommandBefore) {
+  Doctor run(with_frozen_writes(kTimeout), "stamped", "base_limiter = true");
   EXPECT_EQ(run.audit().broken_promises, 0);
   for (const Motor* last = nullptr; Motor & row : run.robot().motors) {
     if (row.source == Source::kWatchdog || row.discarded) continue;
@@ -68,21 +89,8 @@ TEST(Bases, AStampedWriteThatFrozePastItsTickIsHeldToTheCommandBefore) {
 }
 
 TEST(Bases, AStampedWriteThatFrozeAfterASilenceIsHeldToRest) {
-  const auto breaches = [](Source source, Velocity command) {
-    Verdict verdict;
-    MotionJudge judge("picker", guard::with_stamped_deadlines({}, 10ms), verdict);
-    const auto see = [&](Motor row, Duration late) {
-      const Instant start = Instant(1s) + row.tick * kTickPeriod;
-      row.sent = row.valid_until = start + late;
-      judge.see(row, start, start, guard::kNoSpeedLimit);
-    };
-    see({.velocity = {600'000, 0}, .base_before = {600'000, 0}, .source = Source::kPlan}, 0ms);
-    see({.tick = 10, .source = Source::kWatchdog}, 0ms);
-    see({.tick = 50, .velocity = command, .source = source}, 21ms);
-    return verdict.broken[kBounded].count;
-  };
-  EXPECT_EQ(breaches(Source::kStop, {}), 0);
-  EXPECT_EQ(breaches(Source::kPlan, {600'000, 0}), 1);
+  EXPECT_EQ(breaches_by_frozen_write(true, 50, Source::kStop, {}), 0);
+  EXPECT_EQ(breaches_by_frozen_write(true, 50, Source::kPlan, {600'000, 0}), 1);
 }
 
 TEST(Bases, AStampedStepThatIsShortThoughItsLeaseLeftItTime) {
@@ -184,6 +192,10 @@ TEST(Bases, AStopThatAKeeperEndsBeforeItsFirstOwnRowIsTimedExactly) {
     stands.at += 315ms;
     rows.insert(rows.erase(last + 1, first + 17), stands);
     EXPECT_EQ(bool(breaks(run.audit(), kStops, "it had not stopped")), over > 0ms);
+    last->base_before = {last->velocity.linear_um_s - 8000, 0};
+    EXPECT_FALSE(breaks(run.audit(), kStops, "it had not stopped")) << "its wheels were 2 ms ahead";
+    last[1].velocity = last[1].base_before = {10'000, 0};
+    EXPECT_TRUE(breaks(run.audit(), kStops, "it had not stopped")) << "but they still turn";
   }
 }
 

@@ -6,19 +6,19 @@
 #include "lab/records/writer.h"
 #include "lab/report/conclude.h"
 #include "lab/sim/simulate.h"
-#include "log/reader.h"
+#include "log/read/reader.h"
 #include "log/writer.h"
 #include "rig/quick_pool.h"
 
 namespace leash::audit {
 
 namespace fs = std::filesystem;
-Doctor::Doctor(const std::string& more, const std::string& base)
+Doctor::Doctor(const std::string& more, const std::string& base, const std::string& robots_keys)
     : scenario("warmup_s = 1\nduration_s = 7" + leash::rig::quick_pool() + R"(
 [[robots]]
 count = 2
 base = ")" + base +
-               R"("
+               "\"\n" + robots_keys + R"(
 [[faults]]
 at_s = 3
 for_s = 2
@@ -58,6 +58,9 @@ void Doctor::save_to(const fs::path& folder, bool robots_side, bool pool_side) {
   std::ranges::for_each(host.lives, write_own);
   std::ranges::for_each(host.faults, write_own);
   std::ranges::for_each(host.usage, write_own);
+  for (const records::Order& order : host.orders) {
+    if (pool_side) writer.write(order);
+  }
   // On the pool's machine when the two are apart, where it can excuse no robot.
   for (const records::HoldUp& hold_up : host.hold_ups) {
     if (pool_side) writer.write(hold_up);

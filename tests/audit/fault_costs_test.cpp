@@ -57,12 +57,18 @@ TEST(SmallFaultCosts, EachIsWhatTheSameSeedDrivesFurtherWithoutIt) {
 }
 
 TEST(SmallFaultCosts, OneRepeatIsLeftOutAtATime) {
-  const Report with = run_small(fault("kill", "pool", "at_s = 5.1, for_s = 2, every_s = 7.3"));
-  ASSERT_EQ(with.faults.size(), 3);
-  const double without = metres_of(small(fault("kill", "pool", "at_s = 5.1, for_s = 2") +
-                                         fault("kill", "pool", "at_s = 19.7, for_s = 2")));
-  EXPECT_EQ(with.faults[1].metres_lost, without - with.metres);
-  EXPECT_GT(with.faults[1].metres_lost, 1);
+  const auto metres_lost = [](const std::string& for_s) {
+    const auto outage = [&](const std::string& when) {
+      return fault("kill", "pool", when + ", for_s = " + for_s);
+    };
+    const Report with = run_small(outage("at_s = 5.1, every_s = 7.3"));
+    EXPECT_EQ(with.faults.size(), 3);
+    const double without = metres_of(small(outage("at_s = 5.1") + outage("at_s = 19.7")));
+    EXPECT_EQ(with.faults.at(1).metres_lost, without - with.metres);
+    return with.faults.at(1).metres_lost;
+  };
+  EXPECT_NE(metres_lost("1"), 0) << "leases nearly outlast this one";
+  EXPECT_GT(metres_lost("2"), 1);
 }
 
 TEST(SmallFaultCosts, FaultsThatHideEachOtherAreOneSpellThatComesFirst) {

@@ -6,9 +6,9 @@
 #include "audit/doctor.h"
 #include "guard/limiter.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/motion.h"
-#include "lab/audit/steps.h"
-#include "lab/audit/stop.h"
+#include "lab/audit/promises/motion.h"
+#include "lab/audit/promises/steps.h"
+#include "lab/audit/promises/stop.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
 #include "lab/report/table.h"
@@ -575,6 +575,16 @@ TEST(Logged, AnAxisRisesSlowlyOnlyToKeepToThePlansCurve) {
   EXPECT_FALSE(starts(tight, {3'000, 30'000}));
   EXPECT_FALSE(starts(tight, {3'000, 60'000}));
   EXPECT_FALSE(starts(wide, {}));
+}
+
+TEST(Logged, ASlowedStepsRoundingDoesNotBendItsCurve) {
+  guard::Limits limits;
+  limits.angular.accel_per_s2 = 70'000'000;
+  const auto turns_at = [&](std::int32_t urad_s) {
+    return follows(limits, Step{}, {60'000, 306'531}, {99'999, 510'885}, {90'000, urad_s});
+  };
+  EXPECT_TRUE(turns_at(459'796));
+  EXPECT_FALSE(turns_at(459'780));
 }
 
 TEST(Logged, ABadAnswerThatDrove) {

@@ -6,10 +6,10 @@
 #include <list>
 #include <utility>
 
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 #include "lab/audit/audit.h"
-#include "lab/run/processor_timer.h"
-#include "lab/run/processors.h"
+#include "lab/run/process/processor_timer.h"
+#include "lab/run/process/processors.h"
 #include "site/program.h"
 
 namespace leash {

@@ -13,8 +13,8 @@
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
 #include "lab/records/folder.h"
-#include "lab/run/child.h"
 #include "lab/run/crowd.h"
+#include "lab/run/process/child.h"
 
 namespace leash::lab {
 namespace {
@@ -137,7 +137,7 @@ TEST(Run, LeavesTheFolderOfARunningOneAlone) {
   EXPECT_EQ(records::log_folders(dir.path(), "pickers:0").size(), 1);
 }
 
-TEST(Demo, ReportsOnBothExpiries) {
+TEST(Demo, ReportsOnTheFastModelAndOnBothExpiries) {
   const log::rig::ScratchFolder dir;
   Child demo = or_throw(Child::start("leash", "demo", [&]() -> Result<> {
     execl(LEASH_PROGRAM, "leash", "demo", "--robots", "6", "--seconds", "4", "--out",
@@ -145,9 +145,10 @@ TEST(Demo, ReportsOnBothExpiries) {
     return fail("cannot start {}", LEASH_PROGRAM);
   }));
   ASSERT_TRUE(demo.wait().clean());
-  for (const Duration expiry : {500ms, 1500ms}) {
-    const audit::Report report =
-        or_throw(report::conclude({dir.path() / fmt::format("expiry-{}", expiry / 1ms)}));
+  for (const auto& [folder, expiry] :
+       {std::pair("fast-model", 500ms), std::pair("expiry-500", 500ms),
+        std::pair("expiry-1500", 1500ms)}) {
+    const audit::Report report = or_throw(report::conclude({dir.path() / folder}));
     EXPECT_EQ(report.limits.expire_after, expiry);
     EXPECT_EQ(report.failovers.size(), 1);
     EXPECT_GT(report.fresh_share, 0);

@@ -1,12 +1,12 @@
 // The probes and datagrams of a link's sessions.
-#include "wire/bundles.h"
+#include "wire/routes/bundles.h"
 
 #include <cassert>
 #include <set>
 
 #include "target.h"
-#include "wire/channel.h"
-#include "wire/route.h"
+#include "wire/routes/route.h"
+#include "wire/transport/channel.h"
 
 namespace leash::fuzz {
 namespace {

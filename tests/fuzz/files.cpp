@@ -1,4 +1,4 @@
-// Logs, records, configs, scenarios and keys.
+// Records, configs, scenarios and keys.
 #include <cassert>
 #include <filesystem>
 
@@ -8,96 +8,12 @@
 #include "keys/key_files.h"
 #include "lab/records/codec.h"
 #include "lab/scenario/scenario.h"
-#include "log/block.h"
-#include "log/images.h"
-#include "log/replay.h"
-#include "log/rig/drive.h"
 #include "orders/set.h"
-#include "rig/disk/memory_disk.h"
+#include "ros/orders/rules.h"
 #include "target.h"
 
 namespace leash::fuzz {
 namespace {
-
-constexpr std::uint64_t kBoot = 0xb001;
-constexpr std::string_view kBetweenBlocks = "|block|";
-
-void replay(std::string_view file) {
-  struct : log::RowVisitor {
-    // A few bytes may rightly stand for years at rest.
-    void on_row(const log::Row& /*row*/) override {
-      if (++rows == 5000) throw std::length_error("enough");
-    }
-    int rows = 0;
-  } visitor;
-  io::MemoryDisk disk;
-  disk.create(log::segment_name(1, BootId{kBoot})).value()->append(file);
-  try {
-    log::replay(disk, visitor);
-  } catch (const std::length_error&) {
-    assert(visitor.rows == 5000);
-  }
-}
-
-void drive(io::Disk& disk) {
-  log::rig::Drive boot(disk, {.boot = kBoot});
-  boot.run_wildly(3s);
-  boot.shut_down();
-}
-
-const Target kLogBytes(
-    "log-bytes", 10'000,
-    [] {
-      io::MemoryDisk disk;
-      drive(disk);
-      return Inputs{disk.read(disk.list().value().front().name, 0, 1 << 20).value()};
-    },
-    replay);
-
-// The blocks get right checksums, so that what is in them is read.
-std::string with_checksums(std::string_view input) {
-  std::string file;
-  while (!input.empty()) {
-    const std::string_view payload = input.substr(0, input.find(kBetweenBlocks));
-    file += log::encode_block(payload);
-    input.remove_prefix(std::min(input.size(), payload.size() + kBetweenBlocks.size()));
-  }
-  return file;
-}
-
-const Target kLogRecords(
-    "log-records", 20'000,
-    [] {
-      io::MemoryDisk disk;
-      drive(disk);
-      log::BlockScanner blocks(disk, disk.list().value().front().name, 0);
-      std::string payloads;
-      while (const std::optional<log::Block> block = blocks.next().value()) {
-        payloads.append(block->payload.value()).append(kBetweenBlocks);
-      }
-      return Inputs{payloads};
-    },
-    [](std::string_view input) { replay(with_checksums(input)); });
-
-const Target kClips(
-    "clips", 10'000,
-    [] {
-      log::Image image;
-      image.set_frame(1);
-      image.set_unix_us(1);
-      image.set_goal("a goal");
-      return Inputs{image.SerializeAsString().append(kBetweenBlocks) + image.SerializeAsString()};
-    },
-    [](std::string_view input) {
-      io::MemoryDisk disk;
-      disk.create("0000000001-000000000000b001-0000000001.leashclip")
-          .value()
-          ->append(with_checksums(input));
-      const log::ImageIndex index = log::ImageIndex::make(disk).value();
-      for (const auto& [time, key] : index.between(WallTime::min(), WallTime::max())) {
-        assert(index.find(key.first, key.second));
-      }
-    });
 
 const Target kRecords("records", 30'000, no_seeds, [](std::string_view input) {
   const auto recode = [](std::string_view bytes) {
@@ -140,6 +56,10 @@ const Target kConfigs(
           "'all'\n",
           "key = 'k'\nrelays = 'a:1'\npast_frames = 2\n[limits]\nbase_timeout_ms = 40\n"
           "max_speed = 1.0\nbrake = 4\nexpire_after_ms = 1500\n[log]\nfolder = 'log'\n",
+          "key = 'k'\ninterfaces = ['a']\n[keeper]\nserial = 's'\nbaud = 115200\n[pixels]\nwidth = "
+          "64\n"
+          "[vda5050]\nbroker = 'mqtt://b:1883'\nmanufacturer = 'm'\ninstruction = 'to "
+          "{x:.1f}'\n[[vda5050.actions]]\ntype = 'pick'\ninstruction = 'the {load}'\n",
           "key = 'k'\nslots = 2\n[model]\nurl = 'https://[::1]:8000/v2/models/m'\n[model.image]\n"
           "width = 224\nmean = [0.5, 0.5, 0.5]\n[model.state]\ncolumns = [0, 1]\n"};
     },
@@ -167,6 +87,31 @@ const Target kRestraints(
       next.load(set.save());
       assert(next.covers(set) && set.covers(next) && set.strictest().limit_um_s >= 0);
     });
+
+// ros_publishers.json, and then the next words of the publishers that it names.
+std::string ros_note_after(std::string_view note) {
+  orders::Set set(1);
+  Instant now{100s};
+  ros::Rules rules(now, set, {"/stop"}, "boot");
+  if (!rules.inherit({false}, std::string(note))) assert(rules.is_marked(0));
+  rules.listen(now);
+  for (std::uint64_t number = 1; number <= 24; ++number, now += 300ms) {
+    ros::Origin from{{1, number % 2 + 1}, ros::QosLevel::kLatched, number, now, now};
+    if (number % 2 == 0) from.other_computer = 1;
+    rules.review(now);
+    if (number % 20 > 2) continue;
+    rules.on_hold(now, from, true);
+    rules.on_limit(now, from, 300);
+    rules.on_instruction(now, from, "go");
+    rules.on_pin(now, from, "{}");
+    std::ignore = rules.on_release(now, from, "stop");
+  }
+  std::ignore = rules.state();
+  return rules.note();
+}
+
+const Target kRosNotes(
+    "ros-notes", 2000, [] { return Inputs{ros_note_after("")}; }, ros_note_after);
 
 const Target kKeyFiles(
     "key-files", 20'000,

@@ -1,12 +1,13 @@
 // What a model sends back, and what a robot sends for it.
 #include <cassert>
 
+#include "jpeg/encoder.h"
 #include "jpeg/frame_filter.h"
-#include "models/groot_format.h"
-#include "models/image.h"
-#include "models/inputs.h"
-#include "models/kserve_format.h"
-#include "models/openpi_format.h"
+#include "models/formats/groot_format.h"
+#include "models/formats/kserve_format.h"
+#include "models/formats/openpi_format.h"
+#include "models/inputs/image.h"
+#include "models/inputs/inputs.h"
 #include "models/output.h"
 #include "relay/plans/translate.h"
 #include "target.h"
@@ -45,7 +46,17 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
 }
 
 const Target kOpenpi(
-    "openpi", 50'000, [] { return Inputs{models::openpi::pack(actions())}; },
+    "openpi", 50'000,
+    [] {
+      Inputs seeds{models::openpi::pack(actions())};
+      for (const auto type : {models::Type::kFloat16, models::Type::kBfloat16}) {
+        models::Tensors halves = actions();
+        halves[0].type = type;
+        halves[0].shape[0] *= 2;
+        seeds.push_back(models::openpi::pack(halves));
+      }
+      return seeds;
+    },
     [](std::string_view input) { follow_to_the_robot(models::openpi::unpack(input, "actions")); });
 
 const Target kGroot(
@@ -72,6 +83,12 @@ const Target kGroot(
       models::groot::compare_inputs({}, response->body, actions());
     });
 
+std::string short_floats(const std::string& type) {
+  const std::string json = R"({"outputs":[{"name":"actions","datatype":")" + type +
+                           R"(","shape":[2,2],"parameters":{"binary_data_size":8}}]})";
+  return fmt::format("{}\n{}08182838", json.size(), json);
+}
+
 // The input's first line is the header that gives the JSON's length.
 const Target kKserve(
     "kserve", 30'000,
@@ -80,6 +97,7 @@ const Target kKserve(
       return Inputs{std::to_string(body.json_bytes) + "\n" + body.bytes,
                     R"(
 {"outputs":[{"name":"actions","datatype":"FP32","shape":[1,2],"data":[[1,0.5]]}]})",
+                    short_floats("FP16"), short_floats("BF16"),
                     R"(
 {"inputs":[{"name":"actions","datatype":"BYTES","shape":[-1,2]}]})"};
     },
@@ -135,6 +153,27 @@ const Target kFrames(
       const auto pixels = models::decode_jpeg(input, 12, 9, models::Fit::kPad);
       assert(!pixels || (sent && models::decode_jpeg(frame, 12, 9, models::Fit::kPad) == *pixels));
       models::checked_jpeg(input);
+    });
+
+// Pixels of any layout and size are refused, or become a whole JPEG that fits.
+const Target kPixels(
+    "pixels", 5000, [] { return Inputs{"\7\x20\x20\x20\xff\xff\1\1\x50"}; },
+    [](std::string_view input) {
+      Bytes bytes(input);
+      const auto format = static_cast<PixelFormat>(bytes.number() % 10);
+      const auto small = [&] { return static_cast<int>(bytes.number()); };
+      const int width = small();
+      const int height = small();
+      const std::size_t stride = 3 * bytes.number();
+      const auto memory = std::make_shared<std::vector<char>>(bytes.number(2), 'x');
+      const jpeg::Encoding within{16 + small(), 16 + small(), 10 + small() % 91};
+      const auto raw =
+          jpeg::take_pixels({memory->data(), memory->size(), width, height, format, stride},
+                            bytes.spent() ? memory : nullptr);
+      if (!raw) return;
+      const auto found = jpeg::examine(jpeg::Encoder().encode(**raw, within), jpeg::Effort::kCount);
+      assert(found && *found && (*found)->width <= within.width &&
+             (*found)->height <= within.height);
     });
 
 }  // namespace

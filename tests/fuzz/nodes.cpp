@@ -1,7 +1,5 @@
 // The three nodes' handlers. A small fleet drives in virtual time while the input rewrites fields
 // of its messages, which reaches states that made-up messages never would.
-#include <google/protobuf/io/coded_stream.h>
-
 #include <algorithm>
 #include <cassert>
 #include <deque>
@@ -11,50 +9,13 @@
 
 #include "relay/relay.h"
 #include "rig/test_robot.h"
+#include "schema.h"
 #include "server/server.h"
 #include "target.h"
-#include "wire/datagram.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::fuzz {
 namespace {
-
-constexpr std::uint64_t kMostFields = 64;  // Of any message.
-
-std::string varint(std::uint64_t value) {
-  std::array<std::uint8_t, 10> bytes{};
-  return {bytes.data(),
-          google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, bytes.data())};
-}
-
-std::string nested(std::uint64_t field, std::string_view bytes) {
-  return varint(field << 3 | 2) + varint(bytes.size()) + std::string(bytes);
-}
-
-// One protobuf field. Added to the end of a message, it replaces the one that was there.
-std::string some_field(Bytes& bytes, int depth = 0) {
-  const std::uint64_t field = bytes.number() % kMostFields + 1;
-  switch (bytes.number() % 13) {
-    case 0:
-    case 1:
-      return varint(field << 3) + varint(bytes.number());
-    case 2:
-    case 3:
-      return varint(field << 3) + varint(1ULL << bytes.number() % 64);
-    case 4:
-    case 5:
-      return varint(field << 3) + varint(~0ULL >> bytes.number() % 64);
-    case 6:
-      return varint(field << 3 | 1) + std::string(8, static_cast<char>(bytes.number()));
-    case 7:
-      return varint(field << 3 | 5) + std::string(bytes.take(4));
-    case 8:
-      return nested(field, bytes.take(bytes.number() % 16));
-    case 9:
-      return nested(field, std::string(4 * bytes.number(), '\xff'));
-    default:
-      return nested(field, depth < 2 ? some_field(bytes, depth + 1) : "");
-  }
-}
 
 // Each rule rewrites a run of the messages of one kind.
 class Rules {
@@ -62,26 +23,29 @@ class Rules {
   explicit Rules(std::string_view input) {
     for (Bytes bytes(input); !bytes.spent() && rules_.size() < 8;) {
       Rule& rule = rules_.emplace_back();
-      rule.kind = bytes.number() % 16;
+      const Field& kind = some_field(bytes, "wire.Envelope");
+      rule.tag = kind.tag;
       rule.skip = bytes.number() % 32;
       rule.count = 1 + bytes.number();
-      const std::uint64_t becomes = bytes.number();
-      rule.tail = nested(becomes < 240 ? rule.kind : becomes % 16, some_field(bytes));
+      rule.tail =
+          some_value(bytes, bytes.number() < 200 ? kind : some_field(bytes, "wire.Envelope"));
     }
   }
 
   std::string rewrite(std::string_view datagram) {
     std::string changed(datagram);
     for (Rule& rule : rules_) {
-      const std::uint64_t kind = static_cast<std::uint8_t>(datagram[wire::kWholeHeaderBytes]) >> 3U;
-      if (rule.kind == kind && rule.seen++ - rule.skip < rule.count) changed += rule.tail;
+      if (datagram.substr(wire::kWholeHeaderBytes).starts_with(rule.tag) &&
+          rule.seen++ - rule.skip < rule.count) {
+        changed += rule.tail;
+      }
     }
     return changed;
   }
 
  private:
   struct Rule {
-    std::uint64_t kind = 0;
+    std::string tag;
     std::uint64_t skip = 0;
     std::uint64_t count = 0;
     std::uint64_t seen = 0;
@@ -188,8 +152,8 @@ void drive(std::string_view input, bool crowded) {
   if (input.empty()) assert(std::ranges::any_of(robots, drove));
 }
 
-const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) { drive(input, false); });
-const Target kCrowd("crowd", 150, no_seeds, [](std::string_view input) { drive(input, true); });
+const Target kNodes("nodes", 400, noise, [](std::string_view input) { drive(input, false); });
+const Target kCrowd("crowd", 60, noise, [](std::string_view input) { drive(input, true); });
 
 }  // namespace
 }  // namespace leash::fuzz

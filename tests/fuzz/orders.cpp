@@ -2,10 +2,12 @@
 #include <cassert>
 
 #include "orders/book.h"
+#include "orders/carrier.h"
 #include "relay/relay.h"
 #include "rig/switchboard.h"
+#include "schema.h"
 #include "target.h"
-#include "wire/datagram.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::fuzz {
 namespace {
@@ -41,6 +43,26 @@ const Target kBook("order-book", 20'000, one_book, [](std::string_view input) {
                              orders::reaches(order, orders::Position{1, 1}),
                              orders::describe_action(order), orders::describe_robots(order));
   }
+});
+
+// A robot's or server's file of orders, and then a relay's news. A restart loses nothing saved.
+const Target kCarrier("saved-orders", 5000, no_seeds, [](std::string_view input) {
+  Bytes bytes(input);
+  wire::Edition edition;
+  edition.mutable_book()->ParseFromString(one_book().front());
+  orders::Store store;
+  store.save = [&](const wire::Kept& kept) { store.kept = kept; };
+  wire::Kept::Site& site = *store.kept.add_sites();
+  *site.mutable_edition() = edition;
+  site.add_sealed()->set_edition(edition.SerializeAsString() + some_fields(bytes, "wire.Edition"));
+  store.kept.MergeFromString(some_fields(bytes, "wire.Kept"));
+  orders::Carrier carrier(store);
+  wire::OrderNews news;
+  news.add_editions()->set_edition(edition.SerializeAsString() +
+                                   some_fields(bytes, "wire.Edition"));
+  news.MergeFromString(some_fields(bytes, "wire.OrderNews"));
+  carrier.take("", news);
+  assert(orders::Carrier(store).book("").covers(carrier.book("").message()));
 });
 
 // Each request follows a byte that gives its size.

@@ -9,6 +9,8 @@
 #include <fstream>
 #include <map>
 
+#include "base/random.h"
+
 namespace leash::fuzz {
 namespace {
 
@@ -20,6 +22,15 @@ std::map<std::string, const Target*>& targets() {
 const Target* chosen = nullptr;
 
 }  // namespace
+
+Inputs noise() {
+  Random random(1);
+  Inputs seeds(20, std::string(200, '\0'));
+  for (std::string& seed : seeds) {
+    for (char& byte : seed) byte = static_cast<char>(random.uniform(-128, 128));
+  }
+  return seeds;
+}
 
 Target::Target(const std::string& name, int run_count, std::function<Inputs()> make_seeds,
                std::function<void(std::string_view)> take_input)

@@ -22,6 +22,8 @@ struct Target {
 };
 
 inline Inputs no_seeds() { return {}; }
+// For a slow target, whose runs would end before its inputs had grown.
+Inputs noise();
 
 // Gives zeros once the input is spent.
 class Bytes {

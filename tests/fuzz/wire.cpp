@@ -3,9 +3,12 @@
 
 #include "io/net/address.h"
 #include "io/net/dtls.h"
+#include "io/net/list_transfer.h"
+#include "ros/dds/packet.h"
+#include "schema.h"
 #include "target.h"
-#include "wire/courier.h"
-#include "wire/datagram.h"
+#include "wire/transport/courier.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::fuzz {
 namespace {
@@ -140,6 +143,39 @@ const Target kHandshake("handshake", 20'000, no_seeds, [](std::string_view input
   robot->seal("second", out);
   assert(relay->open(out, opened) == "second");
 });
+
+// Whatever befalls its pieces, a list of withdrawn keys withdraws no other.
+const Target kWithdrawals("withdrawals", 5000, no_seeds, [](std::string_view input) {
+  Bytes bytes(input);
+  io::Keyring restored{.secrets = {io::Secret{}}};
+  const auto kept = io::issue_key(restored, "kept", wire::Role::kRobot).value();
+  io::Keyring newest = restored;
+  for (char name = 'a'; name < 'k'; ++name) newest.nodes[std::string(120, name)].revoked = 1;
+  const io::WithdrawalList list = io::seal_withdrawals(newest);
+  io::HeardWithdrawals heard;
+  heard.set_keyring(restored);
+  io::ListTransfer both_ends;
+  Inputs datagrams{both_ends.offer({}, list)};
+  for (std::size_t next = 0; next < std::min<std::size_t>(datagrams.size(), 10); ++next) {
+    const auto outcome = both_ends.take(datagrams[next] + some_fields(bytes, "io.ListPiece"), list,
+                                        2, [](auto...) { return true; });
+    datagrams.insert(datagrams.end(), outcome.replies.begin(), outcome.replies.end());
+    if (!outcome.whole) continue;
+    const bool news =
+        heard.take(restored, outcome.whole->sealed + some_fields(bytes, "io.SealedList"));
+    assert(heard.check(kept.claim) && (news || !input.empty()));
+  }
+});
+
+const Target kRtps(
+    "rtps", 20'000,
+    [] {
+      using namespace std::string_literals;
+      return Inputs{
+          "RTPS\2\3\1\x10prefixprefix\x09\1\x08\0secsfrac"
+          "\x15\5\x1c\0\0\0\x10\0readwri\3\0\0\0\0\1\0\0\0\0\1\0\0\1\0\0\0"s};
+    },
+    ros::parts_of);
 
 const Target kNames(
     "names", 100'000,

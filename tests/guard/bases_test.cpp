@@ -259,6 +259,18 @@ TEST_F(StampedGap, ABlendGivesWayToTheBrakeIfTheBaseMightReadItAfterItsTick) {
   EXPECT_EQ(guard_.tick(last + 1us, {}, {}).cut, Cut::kLate);
 }
 
+TEST_F(StampedGap, AShortStepStillDoesIfItsTickWakesALittleLate) {
+  const Instant begins = kGrid.start_of(tick().tick + 1);
+  const Timing timing{.steps_from = begins - 7ms};
+  const Report first = Guard(guard_).tick(begins, {}, timing);
+  EXPECT_TRUE(first.shortened);
+  const Instant woke = first.not_before + Beat::kJitter;
+  EXPECT_EQ(woke, begins + 5ms);
+  const Report second = guard_.tick(woke, {}, timing);
+  EXPECT_EQ(second.step, first.step);
+  EXPECT_LE(second.not_before, woke);
+}
+
 TEST_F(StampedGap, NoPlanStartsIfItMightLapseBeforeTheBaseReadsIt) {
   const Instant last = kGrid.start_of(10) + 2ms;
   const Instant expires = last + kLongestStall + limits_.base.lag;

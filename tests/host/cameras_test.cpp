@@ -1,4 +1,4 @@
-#include "host/robot/cameras.h"
+#include "host/robot/images/cameras.h"
 
 #include <gmock/gmock.h>
 

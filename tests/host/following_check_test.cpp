@@ -1,4 +1,4 @@
-#include "host/robot/following_check.h"
+#include "host/robot/motors/following_check.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "host/robot/past_images.h"
+#include "host/robot/images/past_images.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "host/robot/frame_encoder.h"
+#include "host/robot/images/frame_encoder.h"
 #include "jpeg/frame_filter.h"
 
 namespace leash::host {

@@ -1,4 +1,4 @@
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>

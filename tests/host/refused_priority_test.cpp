@@ -1,4 +1,4 @@
-#include "host/robot/refused_priority.h"
+#include "host/robot/threads/refused_priority.h"
 
 #include <gmock/gmock.h>
 

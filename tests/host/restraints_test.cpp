@@ -1,4 +1,4 @@
-#include "host/robot/restraints.h"
+#include "host/robot/motors/restraints.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "host/robot/tick_thread.h"
+#include "host/robot/motors/tick_thread.h"
 
 #include <gtest/gtest.h>
 

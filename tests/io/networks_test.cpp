@@ -17,7 +17,7 @@
 
 #include "io/net/dtls.h"
 #include "io/peer.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::io {
 namespace {

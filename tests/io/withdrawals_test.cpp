@@ -158,6 +158,29 @@ TEST_F(Withdrawals, ALongListTakesFewRoundTripsThoughPiecesAreLost) {
   EXPECT_TRUE(whole == list.sealed);
 }
 
+TEST_F(Withdrawals, OffersGrowRareOnlyWhileBothEndsKnowThatTheyAgree) {
+  const auto unwanted = [](std::uint64_t /*id*/, std::uint64_t /*rank*/) { return false; };
+  const WithdrawalList own = seal_withdrawals(keyring);
+  ListTransfer server;
+  ListTransfer peer;
+  Instant now;
+  const auto offers_in_20_s = [&](const WithdrawalList& peers, bool arrive) {
+    int offers = 0;
+    for (const Instant end = now + 20s; now < end; now += 50ms) {
+      if (const auto got = peer.offer(now, peers); !got.empty()) server.take(got, own, 1, unwanted);
+      const std::string offer = server.offer(now, own);
+      if (offer.empty()) continue;
+      ++offers;
+      if (arrive) peer.take(offer, peers, 1, unwanted);
+    }
+    return offers;
+  };
+  EXPECT_GE(offers_in_20_s(own, false), 20);
+  offers_in_20_s(own, true);  // The end that knows first tells the other with its next offer.
+  EXPECT_LE(offers_in_20_s(own, true), 2);
+  EXPECT_GE(offers_in_20_s(seal_withdrawals(without("stolen")), true), 20);
+}
+
 // One of 0.4.0 says nothing until it has a list.
 TEST_F(Withdrawals, AServerThatMustFetchTheListToBeClearedGetsItQuickly) {
   for (int i = 0; i < 10'000; ++i) keyring.nodes[fmt::format("picker-{}", i)].revoked = 1;

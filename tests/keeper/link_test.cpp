@@ -428,6 +428,21 @@ TEST_F(KeeperLink, AProgramThatRestartsAtOnceSeesNoRestUntilItsLastCommandHasLap
   EXPECT_TRUE(hear(second.command(now, plan({})).value()));
 }
 
+TEST_F(KeeperLink, AnOldReportInTheLineDoesNotHideTheLastProgramsCommand) {
+  Link second({}, 8);
+  talk(21ms);
+  hear(Link({}, 7).hello(now).value());
+  for (int ms = 0; ms < 60; ++ms) {
+    if (ms == 50) hear(command({}));
+    pass(1ms);
+    second.receive(now, report().view());
+  }
+  talk(5ms, &second);
+  EXPECT_FALSE(second.at_rest(now));
+  talk(60ms, &second);
+  EXPECT_TRUE(second.at_rest(now));
+}
+
 TEST_F(KeeperLink, AClockThatIsFurtherOffThanItSaysDrivesNothingUntilItHasLongBeenRight) {
   for (const double wrong : {0.5, 0.99, 1.01, 2.0}) {
     talk(21ms);

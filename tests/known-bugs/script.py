@@ -9,8 +9,8 @@ from rig import Site
 CONTROL = "--control" in sys.argv
 
 
-def start_site():
-    site = Site()
+def start_site(**how):
+    site = Site(**how)
     atexit.register(site.close)
     return site
 

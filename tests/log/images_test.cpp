@@ -1,8 +1,8 @@
-#include "log/images.h"
+#include "log/images/images.h"
 
 #include <cmath>
 
-#include "log/image_budget.h"
+#include "log/images/image_budget.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "log/replay.h"
+#include "log/read/replay.h"
 #include "log/rig/drive.h"
 
 namespace leash::log {

@@ -101,5 +101,19 @@ TEST(Airtime, ALongerPathIsNotTakenForAQueueForLong) {
   EXPECT_GT(run.report.fresh_share, 0.93);
 }
 
+TEST(Airtime, AFleetDrivesAgainSoonAfterASpellOfHeavyLoss) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 15
+      duration_s = 3
+      limits.expire_after_ms = 1500
+      relays = {count = 2}
+      robots = {count = 40, trip_m = [200, 300]}
+      servers = {count = 32}
+      faults = [{kind = "link", target = "pickers", at_s = 6, for_s = 7, loss = 0.6}])");
+    EXPECT_GT(run.report.fresh_share, 0.5) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace leash::sim

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "wire/datagram.h"
 #include "wire/messages.pb.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::sim {
 namespace {

@@ -15,8 +15,8 @@
 
 #include "lab/serving/listener.h"
 #include "models/client.h"
+#include "models/formats/openpi_format.h"
 #include "models/helpers.h"
-#include "models/openpi_format.h"
 #include "models/remote/socket.h"
 
 namespace leash::models {

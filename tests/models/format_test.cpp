@@ -1,9 +1,9 @@
 #include <boost/algorithm/hex.hpp>
 #include <cmath>
 
+#include "models/formats/kserve_format.h"
+#include "models/formats/openpi_format.h"
 #include "models/helpers.h"
-#include "models/kserve_format.h"
-#include "models/openpi_format.h"
 #include "models/output.h"
 
 namespace leash::models {

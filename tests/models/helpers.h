@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "models/image.h"
+#include "models/inputs/image.h"
 #include "models/models.h"
 #include "models/tensor.h"
 

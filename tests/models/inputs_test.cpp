@@ -1,7 +1,8 @@
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 
 #include "models/helpers.h"
-#include "models/running.h"
+#include "models/inputs/early_inputs.h"
+#include "models/inputs/running.h"
 
 namespace leash::models {
 namespace {
@@ -41,6 +42,24 @@ TEST(Inputs, DefaultToThoseThatOpenpiDocuments) {
   EXPECT_EQ(describe(inputs[0]), R"("observation/image" UINT8 [224, 224, 3])");
   EXPECT_EQ(describe(inputs[1]), R"("observation/state" FP32 [5])");
   EXPECT_EQ(inputs[2], (Tensor{"prompt", Type::kText, {1}, {}, {"go"}}));
+}
+
+TEST(Inputs, ThatAreMadeEarlyAreTheSameAndGoOnlyToTheirOwnFrame) {
+  const Config config = parse_config("url = 'ws://m'").value();
+  wire::Observation frame = observation_marked(0);
+  frame.set_images(0, plain_jpeg(64, 48, kRed));
+  wire::Observation twin = frame;
+  twin.set_seed(frame.seed() + 1);
+  EarlyInputs early(config, 4);
+  std::optional<Result<Tensors>> made;
+  for (Duration wait = 1ms; !made && wait < 1min; wait *= 2) {
+    early.prepare(frame);
+    std::this_thread::sleep_for(wait);
+    EXPECT_FALSE(early.take(twin));
+    made = early.take(frame);
+  }
+  EXPECT_EQ(made.value().value(), make_inputs(config, frame, 1s).value());
+  EXPECT_FALSE(early.take(frame));
 }
 
 TEST(Inputs, TellTheBudgetInMillisecondsIfItHasAName) {

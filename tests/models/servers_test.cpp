@@ -11,8 +11,8 @@
 
 #include "models/adapter.h"
 #include "models/client.h"
-#include "models/kserve_format.h"
-#include "models/openpi_format.h"
+#include "models/formats/kserve_format.h"
+#include "models/formats/openpi_format.h"
 
 namespace leash::models {
 namespace {

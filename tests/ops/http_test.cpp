@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "io/net/address.h"
-#include "ops/endpoints.h"
+#include "ops/node/endpoints.h"
 #include "ops/poller.h"
 #include "ops/status.h"
 #include "site/site.h"

@@ -1,4 +1,4 @@
-#include "ops/monitor.h"
+#include "ops/fleet/monitor.h"
 
 #include <gmock/gmock.h>
 

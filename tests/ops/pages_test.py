@@ -333,7 +333,7 @@ class Pages(unittest.TestCase):
             self.wait_for('robot', f'{name} is halted')
             robot = json.loads(get(f'{url}robot.json?name={urllib.parse.quote(name)}'))
             self.assertEqual(robot, json.loads(get(url + 'robots.json'))[-1])
-            manual = pathlib.Path('docs/operating.md').read_text()
+            manual = pathlib.Path('docs/monitoring.md').read_text()
             self.assertEqual([key for key in robot if f'`{key}`' not in manual], [])
             self.expect_sound('list.png', url)
 

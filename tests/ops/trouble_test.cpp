@@ -1,4 +1,4 @@
-#include "ops/trouble.h"
+#include "ops/fleet/trouble.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include "log/record.pb.h"
 #include "ops/metrics.h"
-#include "ops/sampler.h"
+#include "ops/node/sampler.h"
 #include "ops/scene.h"
 
 namespace leash::ops {
@@ -420,6 +420,13 @@ TEST_F(Verdict, ARelayThatHasYetToHearAWokenOneIsNotApart) {
   EXPECT_EQ(next_verdict(), "well none");
   relay(1).set_just_woke(false);
   EXPECT_EQ(next_verdict(), "warning relays_apart");
+}
+
+TEST_F(Verdict, ANamedRelayThatNobodyHearsIsDown) {
+  relay(0).add_absent_seeds(relay(1).directory(0).address());
+  EXPECT_EQ(next_verdict(), "well none");
+  relay(0).add_absent_seeds("relay-c.example:7300");
+  EXPECT_EQ(next_verdict(), "warning relay_down");
 }
 
 TEST_F(Verdict, AShortVersionIsNamedAndGetsNoCountOfAllServers) {

@@ -1,6 +1,6 @@
-#include "ops/odometer.h"
+#include "ops/node/odometer.h"
 #include "ops/scene.h"
-#include "robot/version_tally.h"
+#include "robot/tally/version_tally.h"
 
 namespace leash::ops {
 namespace {

@@ -93,5 +93,19 @@ TEST(SmallPools, TwoRelaysShareOneWideServer) {
   EXPECT_GT(run.report.fresh_share, 0.85);
 }
 
+TEST(SmallPools, ARelayWhoseRobotsStartLateGetsOneOfTwoSlots) {
+  for (int seed = 1; seed <= 11; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      duration_s = 40
+      relays.count = 2
+      robots = [{name = "a", count = 10, frame_kb = 1},
+                {name = "b", count = 10, frame_kb = 1, start_at_s = 12}]
+      servers = [{count = 1, slots = 2, median_ms = 72, batch = 16, sigma = 0.08, tail_share = 0}]
+      faults = [{at_s = 0, kind = "cut", target = "a", from = "relays:0"},
+                {at_s = 0, kind = "cut", target = "b", from = "relays:1"}])");
+    EXPECT_LE(run.report.wait_max_s, 15) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace leash::sim

@@ -12,7 +12,7 @@
 #include "rig/shaped_link.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"
-#include "wire/datagram.h"
+#include "wire/transport/datagram.h"
 
 namespace leash {
 namespace {
@@ -314,6 +314,14 @@ TEST_F(Paths, ARobotLeavesARelayThatItsFramesReachLate) {
   start({.frame_bytes = 3000, .model = 300ms});
   rig::ShapedLink bad(board_, {.holds_full_packets = 160ms});
   robots_[0].port.send_over(bad, steering().name);
+  board_.run_for(10s);
+  EXPECT_GT(speed_for(30s), 0.9);
+}
+
+TEST_F(Paths, DISABLED_ARobotLeavesARelayWhoseRequestsReachTheServersLate) {
+  start({.frame_bytes = 3000, .model = 300ms});
+  rig::ShapedLink bad(board_, {.holds_full_packets = 160ms});
+  steering().port.send_over(bad, "server");
   board_.run_for(10s);
   EXPECT_GT(speed_for(30s), 0.9);
 }

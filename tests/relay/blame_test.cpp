@@ -418,6 +418,26 @@ TEST_F(Blame, AServerThatRejectsWhatOthersAnswerIsCalledWrong) {
   }
 }
 
+TEST_F(Blame, AServerIsNotBlamedForFramesThatLackTheCommittedSteps) {
+  add_servers(1, "v1", 2);
+  rig::TestServer& asker = servers_.emplace_back(
+      board_, server::Options{.name = "asker", .relays = {"a"}, .slots = 2, .wants_running = true});
+  asker.output = [&](std::uint64_t) {
+    return asker.last_seen.has_running() ? plan_of("v2") : rejection();
+  };
+  asker.warm_up("v2");
+  add_robots(4);
+  for (int ms = 0; ms < 20'000; ++ms) {
+    // Like robots of 0.4.0, they do not send what the relay asks for.
+    for (rig::TestRobot& robot : robots_) robot.pilot().commitment().set_wanted(false);
+    board_.run_for(1ms);
+    if (ms % 100 != 0) continue;
+    for (const ServerView& server : view().servers) ASSERT_NE(server.health, ServerHealth::kWrong);
+  }
+  EXPECT_GT(view().outcomes.at("v2").failed, 3);
+  EXPECT_GT(view().outcomes.at("v1").planned, 50);
+}
+
 TEST_F(Blame, CallsThatDieWithTheirServerAreCountedAsUnanswered) {
   add_servers(1, "v1", 8);
   add_robots(12);

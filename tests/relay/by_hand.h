@@ -6,7 +6,7 @@
 #include <map>
 
 #include "relay/robots/fleet.h"
-#include "relay/scheduler/airtime.h"
+#include "relay/scheduler/media/airtime.h"
 #include "relay/scheduler/prospects.h"
 #include "relay/servers/pool.h"
 #include "relay/timings.h"

@@ -1,4 +1,4 @@
-#include "relay/scheduler/demand.h"
+#include "relay/scheduler/fairness/demand.h"
 
 #include "relay/by_hand.h"
 #include "relay/scheduler/bookings.h"
@@ -81,7 +81,7 @@ TEST_F(DemandTest, ASiteOnARoughRideAsksForTheSlotsOfASmoothOne) {
   const ServerLink& server = offer(0, 10ms, 1);
   const RobotLink& robot = add_robot();
   ASSERT_FALSE(robot.prospect.smooth);
-  server.tier->batch_plan.smooth_need = 1.3 * robot.prospect.need;
+  server.tier->batch_plan.smooth_need.set(1.3 * robot.prospect.need);
   weigh();
   EXPECT_NEAR(need_told_to(server).site().wanted(), 1.3 * robot.prospect.need, 1e-4);
 }

@@ -3,7 +3,7 @@
 
 #include "relay/relay.h"
 #include "rig/switchboard.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::relay {
 namespace {

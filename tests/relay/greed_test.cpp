@@ -7,7 +7,7 @@
 #include "relay/relay.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"
-#include "wire/datagram.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::relay {
 namespace {

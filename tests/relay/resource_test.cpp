@@ -1,4 +1,4 @@
-#include "relay/scheduler/resource.h"
+#include "relay/scheduler/media/resource.h"
 
 #include "base/time.h"
 #include "relay/by_hand.h"

@@ -1,4 +1,4 @@
-#include "relay/scheduler/shares.h"
+#include "relay/scheduler/fairness/shares.h"
 
 #include "relay/by_hand.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "rig/switchboard.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::rig {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "log/replay.h"
+#include "log/read/replay.h"
 
 namespace leash::rig {
 namespace {

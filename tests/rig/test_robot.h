@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "host/robot/motor_loop.h"
-#include "log/course.h"
+#include "host/robot/motors/motor_loop.h"
+#include "log/read/course.h"
 #include "log/writer.h"
 #include "rig/disk/memory_disk.h"
 #include "rig/motors.h"

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "guard/limiter.h"
-#include "log/replay.h"
+#include "log/read/replay.h"
 #include "rig/piloted.h"
 
 namespace leash::robot {

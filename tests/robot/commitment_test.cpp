@@ -1,4 +1,4 @@
-#include "robot/commitment.h"
+#include "robot/pilot/commitment.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

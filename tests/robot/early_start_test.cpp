@@ -1,4 +1,4 @@
-#include "robot/early_start.h"
+#include "robot/pilot/early_start.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "robot/grant.h"
+#include "robot/frames/grant.h"
 
 #include <gtest/gtest.h>
 

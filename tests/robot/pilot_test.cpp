@@ -1,4 +1,4 @@
-#include "robot/pilot.h"
+#include "robot/pilot/pilot.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

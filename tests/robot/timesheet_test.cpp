@@ -1,8 +1,8 @@
-#include "robot/timesheet.h"
+#include "robot/tally/timesheet.h"
 
 #include <gtest/gtest.h>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::robot {
 namespace {

@@ -84,7 +84,10 @@ TEST_F(RulesTest, WhatWasSavedWithoutANoteStandsUntilAFreshOrder) {
 
 TEST_F(RulesTest, ADamagedNoteCountsAsAStopByHand) {
   const std::string whole = rules.note();
-  for (const std::string& note : {whole.substr(0, 30), std::string("[]"), std::string(9, '\0')}) {
+  nlohmann::json huge = nlohmann::json::parse(whole);
+  huge["wall_lead_us"] = 1e30;
+  for (const std::string& note :
+       {whole.substr(0, 30), std::string("[]"), std::string(9, '\0'), huge.dump()}) {
     boot({.held = true});
     EXPECT_FALSE(rules.inherit({false}, note));
     EXPECT_TRUE(after(0s).awaits_release);

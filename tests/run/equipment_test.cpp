@@ -5,10 +5,10 @@
 
 #include "fleet/small_fleet.h"
 #include "io/disk/posix_disk.h"
-#include "lab/run/bay.h"
-#include "lab/run/child.h"
 #include "lab/run/demo.h"
+#include "lab/run/hardware/bay.h"
 #include "lab/run/machines.h"
+#include "lab/run/process/child.h"
 #include "lab/world/camera.h"
 
 namespace leash::lab {
@@ -119,7 +119,8 @@ TEST(Child, OneThatIsStoppedIsNotWaitedFor) {
 TEST(Demo, ShrinksWithTheMachine) {
   EXPECT_EQ(demo_robots(64), kEverydayRobots);
   EXPECT_EQ(demo_robots(2), 50);
-  EXPECT_EQ(or_throw(demo_scenario(demo_robots(0.1), 500ms, 30s)).slot_count(), 5);
+  EXPECT_EQ(or_throw(demo_scenario(kDemoCases[0], demo_robots(0.1), 30s)).slot_count(), 2);
+  EXPECT_EQ(or_throw(demo_scenario(kDemoCases[1], demo_robots(0.1), 30s)).slot_count(), 5);
 }
 
 }  // namespace

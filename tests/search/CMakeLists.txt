@@ -1,1 +1,2 @@
-leash_test(search leash_search leash_log_rig)
+leash_test(search leash_search leash_report leash_log_rig)
+target_sources(search_test PRIVATE ../audit/doctor.cpp)

@@ -1,6 +1,7 @@
 // Simulated fleets under orders, and the judge of those.
 #include <gmock/gmock.h>
 
+#include "audit/doctor.h"
 #include "lab/search/order_judge.h"
 #include "lab/search/search.h"
 #include "sim/simulated.h"
@@ -55,6 +56,31 @@ TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
     // With its own disk alone, a relay cannot tell that it has missed nothing.
     EXPECT_EQ(drove(run, 5, 8s, 16s), keeper != "relays:0") << keeper;
   }
+}
+
+TEST(OrderJudge, ALiftCountsForItsOwnTickOnlyOnceTheOperatorHasBegunIt) {
+  audit::Doctor run("[[orders]]\nverb = 'hold'\ntarget = 'pickers'\nat_s = 2\nfor_s = 2\n");
+  Tick lifted = 0;
+  run.change_log([&](const log::Record& record) {
+    if (record.has_orders()) lifted = record.tick();
+  });
+  const auto lifting =
+      std::ranges::find(run.host.orders, records::Order::Event::kLifting, &records::Order::event);
+  ASSERT_NE(lifting, run.host.orders.end());
+  const std::vector<records::Motor> rows = run.robot().motors;
+  const auto with_a_plan_on = [&](Tick tick, Duration at) {
+    run.robot().motors = rows;
+    for (records::Motor& row : run.robot().motors) {
+      if (row.tick != tick) continue;
+      row.source = records::Source::kPlan;
+      row.at = at;
+    }
+    run.save();
+    return judge_orders(audit::Run::open({run.dir()}).value()).value();
+  };
+  EXPECT_EQ(with_a_plan_on(lifted, lifting->at), "");
+  EXPECT_THAT(with_a_plan_on(lifted, lifting->at - 1us), testing::HasSubstr("hold ignored"));
+  EXPECT_THAT(with_a_plan_on(lifted - 1, lifting->at), testing::HasSubstr("hold ignored"));
 }
 
 TEST(OrderTrial, IsAValidScenario) {

@@ -97,6 +97,19 @@ TEST_F(ServerTest, AnAnswerNamesItsFrameAndTheBytesThatTheModelSaw) {
   EXPECT_EQ(relay_.offer.free(), 1);
 }
 
+// That is how a relay of 0.4.0 knows to give it no work, and to call neither it nor its loss a
+// fault.
+TEST_F(ServerTest, AShadowOffersAsOneThatIsDraining) {
+  PuppetRelay other{board_, "other", 1};
+  rig::TestServer shadow{board_, {.name = "shadow", .relays = {"other"}, .shadow = true}};
+  shadow.warm_up();
+  board_.run_for(1s);
+  EXPECT_EQ(other.offer.shadow_slots(), 1);
+  EXPECT_FALSE(other.offer.serving());
+  EXPECT_TRUE(other.offer.leaving());
+  EXPECT_FALSE(relay_.offer.leaving());
+}
+
 // Its model has shown that a call takes 80 ms.
 class WaitingTest : public ServerTest {
  protected:

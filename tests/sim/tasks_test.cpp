@@ -3,7 +3,7 @@
 
 #include "io/disk/posix_disk.h"
 #include "lab/records/folder.h"
-#include "log/replay.h"
+#include "log/read/replay.h"
 #include "simulated.h"
 
 namespace leash::sim {

@@ -11,7 +11,7 @@
 #include "host/server/server_host.h"
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
-#include "log/replay.h"
+#include "log/read/replay.h"
 #include "rig/steady_output.h"
 
 namespace leash::test {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "keys/keys.h"
-#include "log/course.h"
+#include "log/read/course.h"
 #include "wire/messages.pb.h"
 
 namespace leash::test {

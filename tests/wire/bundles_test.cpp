@@ -1,5 +1,5 @@
 // A robot with two interfaces and its relay, in virtual time.
-#include "wire/bundles.h"
+#include "wire/routes/bundles.h"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@
 #include <functional>
 #include <map>
 
-#include "wire/channel.h"
-#include "wire/route.h"
+#include "wire/routes/route.h"
+#include "wire/transport/channel.h"
 
 namespace leash::wire {
 namespace {

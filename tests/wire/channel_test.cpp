@@ -1,4 +1,4 @@
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "wire/datagram.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::wire {
 namespace {

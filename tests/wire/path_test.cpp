@@ -1,4 +1,4 @@
-#include "wire/path.h"
+#include "wire/transport/path.h"
 
 #include <gtest/gtest.h>
 
@@ -32,6 +32,20 @@ TEST_F(PathTest, ALuckyEchoOnAJitteryRadioIsOnlyOneSample) {
   echo_after(40ms, 30);
   echo_after(8ms);
   EXPECT_EQ(path.round_trip(), 36ms);
+}
+
+TEST_F(PathTest, AnEchoThatAPausedPeerSatOnHardlyDelaysTheNextFailover) {
+  echo_after(8ms, 30);
+  echo_after(900ms);
+  EXPECT_LT(path.patience(), 60ms);
+}
+
+TEST_F(PathTest, TheLeastRoundTripIgnoresAQueueAndFollowsALongerPath) {
+  echo_after(8ms, 30);
+  echo_after(60ms, 2);
+  EXPECT_LT(path.least_round_trip(), 20ms);
+  echo_after(60ms, 10);
+  EXPECT_EQ(path.least_round_trip(), 60ms);
 }
 
 }  // namespace

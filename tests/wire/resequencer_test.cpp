@@ -1,4 +1,4 @@
-#include "wire/resequencer.h"
+#include "wire/routes/resequencer.h"
 
 #include <gtest/gtest.h>
 

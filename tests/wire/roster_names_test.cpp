@@ -113,6 +113,23 @@ TEST_F(RosterWorld, RelaysThatGiveOneNameAsTheirAddressFindEachOther) {
   EXPECT_TRUE(hears("2"));
 }
 
+TEST_F(RosterWorld, ASeedIsFoundThoughItsRelaySpellsItsAddressOtherwise) {
+  names["b"] = {"2"};
+  start({"b"}, Role::kRelay);
+  run_for(100ms);
+  EXPECT_THAT(roster->unanswered_seeds(), testing::ElementsAre("b"));
+  EXPECT_THAT(roster->absent_seeds(), testing::ElementsAre("b"));
+  list({{"self", "1"}, {"other", "2"}});
+  run_for(1500ms);
+  relays["2"] = {"other"};
+  run_for(5s);
+  EXPECT_THAT(roster->unanswered_seeds(), testing::IsEmpty());
+  EXPECT_THAT(roster->absent_seeds(), testing::IsEmpty());
+  relays.clear();
+  list({{"self", "1"}});
+  EXPECT_THAT(roster->absent_seeds(), testing::ElementsAre("b"));
+}
+
 TEST_F(RosterWorld, ANameThatASecondRelayComesToShareLeadsToBoth) {
   names["all"] = {"1", "2"};
   relays = {{"1", {"first"}}};

@@ -67,11 +67,11 @@ TEST_F(BodyTest, EndsUpInOnePlaceHoweverOftenItIsAdvanced) {
 
 class OtherBaseTest : public BodyTest {
  protected:
-  void use(const std::string& base) {
+  void use(const std::string& base, const std::string& more = "") {
     scenario_ = parse_scenario(
                     "limits.base_timeout_ms = 50\n[[robots]]\ncount = 1\n"
                     "clock_drift_ppm = 0\nbase = '" +
-                    base + "'")
+                    base + "'\n" + more)
                     .value();
     body_ = Body(scenario_, 0);
   }
@@ -97,6 +97,21 @@ TEST_F(OtherBaseTest, AStampedOneCountsFromTheStampAndActsOnlyWhenItLooks) {
   command(1s, 1s + 60ms, {500'000, 0});
   body_.advance(2s, seen_);
   EXPECT_TRUE(seen_.motors.back().discarded);
+}
+
+TEST_F(OtherBaseTest, ALimiterChangesEachSpeedByItsBrakeAtEachLook) {
+  use("stamped", "base_limiter = true");
+  command(0ms, 0ms, {500'000, -100'000});
+  body_.advance(10ms - 1us, seen_);
+  const Duration looked = seen_.motors.at(0).at;
+  const auto speed_after = [&](Duration time) {
+    body_.advance(looked + time, seen_);
+    return body_.motion().velocity;
+  };
+  EXPECT_EQ(speed_after(10ms - 1us), (Velocity{40'000, -60'000}));
+  EXPECT_EQ(speed_after(45ms), (Velocity{200'000, -100'000}));
+  EXPECT_EQ(speed_after(55ms), (Velocity{160'000, -40'000})) << "the command has timed out";
+  EXPECT_EQ(speed_after(95ms), Velocity{});
 }
 
 TEST_F(OtherBaseTest, AKeeperSlewsBehindItsLinkAndEndsUpInOnePlaceHoweverOftenItIsAdvanced) {

@@ -84,13 +84,17 @@ def _check_lifetimes(robot: Robot, missed: Missed) -> None:
     faults, end_us = robot.faults, robot.scenario.end_us
     boots = list(robot.boots.values())
     for rows, last_row_us in zip(boots, [0] + [rows[-1].run_us for rows in boots]):
-        last, began_us = rows[-1], rows[0].run_us - TICK_US
+        # A boot's first ticks are silent while its base still brakes.
+        last, began_us = rows[-1], rows[0].sent_us - (min(rows[0].tick, SILENT_TICKS) + 1) * TICK_US
         # A frozen robot acts on a drain when it wakes, which can be long after, or before any row.
         # But if it is killed first, the drain is not for its next boot.
         deaths = faults.during(robot.name, DEATHS, 0, began_us)
         ended_us = max([last_row_us] + [span.start for span in deaths])
-        frozen = faults.during(robot.name, ("pause",), began_us - BOOT_US, began_us)
-        began_us = min([began_us] + [max(span.start, ended_us) for span in frozen])
+        frozen = faults.during(robot.name, ("pause",), began_us - BOOT_US, began_us + TICK_US)
+        began_us = min([began_us] + [max(span.start - TICK_US, ended_us) for span in frozen])
+        # No robot starts while it is drained, so a drain that is still in force is for this boot.
+        began_us = min([began_us] + [span.start for span in faults.during(
+            robot.name, ("drain",), rows[0].run_us, rows[0].run_us)])
         until = min([span.start for span in faults.spans.get(robot.name, [])
                      if span.kind in ENDINGS and span.start >= began_us
                      and (span.kind == "drain" or span.start >= last.run_us - TICK_US)] + [end_us])

@@ -8,19 +8,24 @@ In simulation:
   sim       each scenario in scenarios/
   drawn     fleets with odd values, drawn from --seed on
   mixed     the same, with batches, tasks, pins and limits of each group's own
+  stalled   drawn robots on every kind of base, which stall, freeze and lose power all the time
+  placed    drawn sites with radios, lines and a far pool, each of which fails
+  tenth     bench/region.py's 1,000 robots at 12 sites, which lose a zone, a line, relays and cells
 
 As real processes, each fleet on cores of its own:
-  run       each scenario in scenarios/
+  run       each scenario in scenarios/. The three named everyday have 400 robots and 200 servers
+  tenth-run the region's tenth, on 24 cores
   deployed  keys, relays, a server and the example robot, set up as docs/deploy.md says
   upgrade   the same site of an --older release, upgraded node by node
   field     robots on the library, judged by what their bases receive, while nodes fail
   orders    the same, under limits, holds, a runaway base, restarts and a held-up thread
   python    the same, on the Python module, with an interpreter that is often busy
   models    the same, on models that spoil their batches, reload, or keep history
+  history   two sites, with keepers, ROS, two radios and an archive, under random orders and faults
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
   drawn-run the first tenth of the drawn fleets
-  mixed-run likewise
+  mixed-run, stalled-run, placed-run   likewise
 
 Example: tools/outside/check.py sim run --only relay-faults
 """
@@ -39,11 +44,14 @@ from deployed import check_deployed, check_upgrade
 from doctored import check_cases, check_doctored
 from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
-from draw import draw
+from draw import draw, tenth
 from field import FLEETS, check_field
 from doctored_joins import JOIN_CASES
+from doctored_ramps import RAMP_CASES
+from doctored_sites import SITE_CASES
 from doctored_timeouts import TIMEOUT_CASES
 from findings import Findings
+from history import check_history
 from judge import judge
 from program import Leash
 from released import check_released
@@ -56,10 +64,13 @@ SMALL = HERE / "scenarios/small.toml"
 # The cases for other scenarios, and the robot whose records they spoil.
 DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
             HERE / "scenarios/joins.toml": (JOIN_CASES, "pickers:0"),
+            HERE / "scenarios/ramps.toml": (RAMP_CASES, "kept:0"),
+            HERE / "scenarios/sites.toml": (SITE_CASES, "runners:0"),
             HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}
-SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
-REAL = ("run", "deployed", "upgrade", "field", "orders", "python", "models", "served",
-        "batched", "drawn-run", "mixed-run")
+DRAWN = ("drawn", "mixed", "stalled", "placed")
+SIMULATED = ("doctored", "commands", "released", "sim", "tenth", *DRAWN)
+REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "served",
+        "batched", "history", *(f"{kind}-run" for kind in DRAWN))
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")
@@ -111,7 +122,7 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
     scratch.mkdir(parents=True)
     if part == "doctored":
         return [*(Job(part, partial(play_doctored, leash, scratch, path), 1, 60)
-                  for path in (SMALL, *DOCTORED)),
+                  for path in (SMALL, *DOCTORED) if not options.only or path.stem in options.only),
                 Job(part, partial(titled, "doctored bases", check_doctored_bases))]
     if part == "commands":
         return [Job(part, partial(titled, part, check_commands, leash, SMALL, scratch,
@@ -126,10 +137,18 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
                 for order in (UPGRADE, UPGRADE[::-1]) if options.older]
     if part in FLEETS:
         return [Job(part, partial(check_field, part, release, scratch, options.seed), 4, 60)]
+    if part == "history":
+        return [Job(part, partial(check_history, release, scratch / str(seed), seed), 2, 200)
+                for seed in range(options.seed, options.seed + max(1, options.draws // 50))]
     if part in ("served", "batched"):
         return [Job(part, partial(play_served, leash, scratch, options.seed), 6, 60)]
 
     command = "run" if part in REAL else "sim"
+    if part.startswith("tenth"):
+        path = scratch / "tenth.toml"
+        path.write_text(tenth(options.seed))
+        cores = 24 if command == "run" else 8
+        return [Job(part, partial(play, leash, command, scratch, cores, path), cores, 120)]
     if part == command:
         scenarios = [path for path in sorted(HERE.glob("scenarios/*.toml"))
                      if (not options.only or path.stem in options.only)
@@ -138,7 +157,7 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
         seeds = range(options.seed, options.seed + options.draws // (10 if command == "run" else 1))
         scenarios = [scratch / f"{part.partition('-')[0]}-{seed}.toml" for seed in seeds]
         for seed, path in zip(seeds, scenarios):
-            path.write_text(draw(seed, part.startswith("mixed"), command == "sim"))
+            path.write_text(draw(part.partition("-")[0], seed, command == "sim"))
     jobs = []
     for path in scenarios:
         fleet = Scenario(path)
@@ -179,7 +198,7 @@ def main() -> int:
         for job, (title, findings) in run_jobs(jobs, options.jobs, pinned=parts is REAL):
             failed += bool(findings.counts)
             passed += not findings.counts
-            if findings.counts or not job.part.startswith(("drawn", "mixed")):
+            if findings.counts or not job.part.startswith(DRAWN):
                 print("FAILED" if findings.counts else "ok    ", title)
             print("".join(f"    {line}\n" for line in findings.lines()), end="", flush=True)
     print(f"{passed} passed, {failed} failed, in {time.monotonic() - began:.0f} s")

@@ -2,21 +2,24 @@
 
 import json
 import math
+from collections.abc import Iterator
 
 from beat import excused
-from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
-from motion import braked, toward
+from faults import DEATHS, DISK_FAULTS, ENDINGS
+from media import check_way
+from motion import STAMP_SPARE_US, braked, toward
 from robot import NOTICE_US, PROMPT_US, Lease, Robot, on_run_clock
-from scenario import SECOND_US, TICK_US, Axis, micros
+from scenario import SECOND_US, TICK_US, Axis, Limits, micros
 from tables import Credit, Motor
 
 STEP_US = 100_000
 FOLLOWS = 5e-6
 SPARE_US = 14_000  # A plan's first command allows for reaching the base so late in its tick.
+KEEPER_LAPSE_US = 34_000  # It keeps a keeper's commands near its wheels.
+TOLERANCE = 1.25  # A relay slows a plan that is up to this many times too fast.
 SLACK_US = 5000  # The most of a tick that a rise leaves unused, for a while after a stall.
 ADMITTED_US = 4 * TICK_US  # From its sync to its first tick.
 SETTLED_US = 5 * SECOND_US
-CLOCKS_US = 10_000  # How far two machines' run clocks, or a fault and its record, may be apart.
 
 
 def check_log(robot: Robot) -> int:
@@ -41,6 +44,7 @@ def check_log(robot: Robot) -> int:
             if not any(_follows(robot, lease, lease.capture_us, each) for each in candidates):
                 robot.broke("P5: a lease does not follow from its answer", first, str(credit))
             _check_possible(robot, first, lease.capture_us, credit)
+            check_way(robot, first, lease.capture_us, credit)
             _check_pin(robot, first, lease.capture_us, credit)
     return unconfirmed
 
@@ -105,9 +109,12 @@ def _check_log_rows(robot: Robot) -> None:
 
 
 def _left_late(robot: Robot, boot: str, tick: int) -> bool:
-    """Only the base knows whether it took a late command. The robot gives none on the next tick."""
+    """Only the base knows whether it took a late command. Unless the base must then be braked, the
+    robot gives none on the next tick."""
     log = robot.records.log
-    if len(log[boot, tick]) > 1 or (boot, tick + 1) in log or not all(
+    goes_on = any(entry.source == "plan" or not robot.limits.only_times_out
+                  for entry in log.get((boot, tick + 1), ()))
+    if len(log[boot, tick]) > 1 or goes_on or not all(
             entry.confirmed for entry in log.get((boot, tick - 1), ())):
         return False
     if boot not in robot.boots:
@@ -183,11 +190,15 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
     lapse_us = -TICK_US
     if before and before.source == "plan" and not robot.limits.only_times_out:
         lapse_us = robot.tick_start(first) + SPARE_US - robot.expires_us(before)
+        if robot.limits.lag_us:  # Its lease ends sooner, and it may read the command a lag later.
+            lapse_us = min(SPARE_US, lapse_us + STAMP_SPARE_US + robot.limits.lag_us)
+    if robot.limits.keeper:
+        lapse_us = KEEPER_LAPSE_US
 
     def reaches(speed: float, targets: list[float], axis: Axis, command: float, row: Motor) -> bool:
         axes = [axis, Axis(axis.top, axis.rise * (1 - SLACK_US / TICK_US), axis.fall)]
         lapses_us = [lapse_us - PROMPT_US, lapse_us + PROMPT_US] if row is first else [0]
-        if before in robot.renewed:  # The base cannot have braked.
+        if before in robot.renewed or first.wheels:  # The base need not have braked.
             lapses_us.append(0)
         ends = [toward(speed, toward(braked(speed, us, each), target, each), each)
                 for each in (axes if stalled else axes[:1]) for us in lapses_us
@@ -208,11 +219,11 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
         return reaches(v, [least_v, to_v], linear, row.v, row) and reaches(
             w, [least_w, to_w], angular, row.w, row)
 
-    def follows(steps: list[list[float]]) -> bool:
+    def follows(steps: list[list[float]], step_us: int) -> bool:
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
         for row in lease.rows:
             age = robot.tick_start(row) - capture_us
-            for step in steps[max(0, age - PROMPT_US) // STEP_US:age // STEP_US + 1]:
+            for step in steps[max(0, age - PROMPT_US) // step_us:age // step_us + 1]:
                 if heads_for(v, w, step, 1, row):
                     break
             else:
@@ -220,12 +231,12 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
             v, w = row.v, row.w
         return True
 
-    def follows_slowly(steps: list[list[float]], limit: float) -> bool:
+    def follows_slowly(steps: list[list[float]], step_us: int, limit: float) -> bool:
         """It takes the steps in order, none before its time, with both speeds scaled alike."""
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
         place = 0
         for row in lease.rows:
-            for place in range(place, (robot.tick_start(row) - capture_us) // STEP_US + 1):
+            for place in range(place, (robot.tick_start(row) - capture_us) // step_us + 1):
                 scale = 0.0 if limit == 0 else 1 / max(1, abs(steps[place][0]) / limit, *(
                     abs(speed) / axis.top for speed, axis in zip(steps[place], robot.limits.axes)))
                 if heads_for(v, w, steps[place], scale, row):
@@ -237,27 +248,40 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
 
     limits = robot.faults.speed_limits(robot.name, on_run_clock(capture_us, first) - TICK_US,
                                        first.run_us)
-    if robot.limits.only_times_out:
+    if robot.limits.only_times_out or robot.limits.lag_us:
         limits = {math.inf, *limits}
     plans = [json.loads(answer.steps) for answer in robot.records.answers.get(
         (first.boot, credit.frame, credit.server), []) if not answer.bad]
-    return any(follows(steps) or any(follows_slowly(steps, limit) for limit in limits)
-               for steps in plans)
+    return any(follows(*fit) or any(follows_slowly(*fit, limit) for limit in limits)
+               for steps in plans for fit in _fitted(steps, robot.limits))
+
+
+def _fitted(steps: list[list[float]], limits: Limits) -> Iterator[tuple[list[list[float]], int]]:
+    """The steps and their length, once a relay has slowed them to suit the robot, if it may."""
+    over = 1.0
+    for count, step in enumerate(steps, 1):
+        over = max(over, *(abs(speed) / top for speed, top in zip(step, limits.stated_tops)))
+        # Only the steps that a lease reaches count. Its base decides where that ends.
+        ends_us = count * STEP_US * over
+        if ends_us < limits.expire_us - limits.timeout_us - TICK_US:
+            continue
+        if over <= 1 + FOLLOWS:
+            yield steps, STEP_US
+        if 1 < over <= TOLERANCE + FOLLOWS:  # A step lasts whole microseconds.
+            for step_us in range(math.floor(STEP_US * over), math.floor(STEP_US * over) + 3):
+                yield [[speed * STEP_US / step_us for speed in each] for each in steps], step_us
+        if ends_us >= limits.expire_us:
+            return
 
 
 def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:
     """The credit and the write-ahead rule, against the faults and not the nodes' own records."""
     start, end = on_run_clock(capture_us, first), first.run_us
-
-    def throughout(node: str, kinds: tuple[str, ...]) -> list[Span]:
-        return [span for span in robot.faults.during(node, kinds, start, end)
-                if span.start + CLOCKS_US < start and span.end - CLOCKS_US > end]
-
-    if throughout(robot.name, DISK_FAULTS):
+    if robot.faults.throughout(robot.name, DISK_FAULTS, start, end):
         robot.broke("P5: a plan started that no disk can have synced", first)
     if end - start < (robot.group["camera_ms"] + robot.group["sync_ms"]) * 1000:
         robot.broke("P5: a plan started sooner than camera and sync allow", first)
     for node in (robot.name, credit.relay, credit.server):
-        for span in throughout(node, (*ENDINGS, "pause", "cut")):
+        for span in robot.faults.throughout(node, (*ENDINGS, "pause", "cut"), start, end):
             if span.kind != "drain" and "from" not in span.fault:
                 robot.broke("P5: credited to a node that was away", first, f"{span.kind} of {node}")

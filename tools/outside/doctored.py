@@ -14,7 +14,7 @@ from scenario import LIMITS, TICK_US, Limits
 
 Row = dict[str, str]
 NOT_FULLY = "P3: not braking at the full rate"
-NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer")
+NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer", "wheels")
 
 
 class Run:
@@ -22,6 +22,7 @@ class Run:
 
     def __init__(self, scenario: Path, folder: Path, robot: str) -> None:
         self.scenario = scenario.read_text()
+        self.report = json.loads(folder.with_name("report.json").read_text())
         self.tables: dict[str, list[Row]] = {}
         self.columns: dict[str, list[str]] = {}
         for name in NAMES:
@@ -54,6 +55,7 @@ class Run:
 
     def save(self, folder: Path) -> None:
         (folder / "scenario.toml").write_text(self.scenario)
+        (folder / "report.json").write_text(json.dumps(self.report))
         for name, rows in self.tables.items():
             with (folder / f"{name}.csv").open("w", newline="", encoding="utf-8") as file:
                 writer = csv.DictWriter(file, self.columns[name])
@@ -204,7 +206,8 @@ def check_cases(cases: Cases, scenario: Path, tables: Path, robot: str) -> Findi
         run = Run(scenario, tables, robot)
         doctor(run)
         run.save(folder)
-        if rule not in judge(folder / "scenario.toml", folder, simulated=True)[0].counts:
+        if rule not in judge(folder / "scenario.toml", folder, folder / "report.json",
+                             simulated=True)[0].counts:
             missed.add("the judge missed a doctored table", f"case {place}: {rule}")
     return missed
 

@@ -26,7 +26,7 @@ def faultless() -> Witnessed:
         at_us, drives = tick * TICK_US, second % 2 == 0 and 20 <= step < 28
         tag = (second + 1) * TAG_UNIT
         if step == 10:
-            robot.messages.append(Message(at_us, FRAME, 0, tag, at_us, 0))
+            robot.messages.append(Message(at_us, FRAME, 0.03, tag, at_us, 0))
         v = 0.03 * (step - 19) if drives else {28: 0.16, 29: 0.08}.get(step, 0) * (1 - second % 2)
         robot.messages.append(
             Message(at_us, COMMAND, v, tag * drives, at_us + 2 * TICK_US, at_us + TICK_US))
@@ -49,6 +49,21 @@ def creep(robot: Witnessed) -> None:
     change(robot, COMMAND, 22, at_us=22 * TICK_US + 600)
 
 
+def blend_twice(robot: Witnessed) -> None:
+    """Each sheds a little of both speeds."""
+    change(robot, FRAME, 10, w=0.012)
+    for tick in range(20, 28):
+        change(robot, COMMAND, tick, w=0.012)
+    change(robot, COMMAND, 28, v=0.238, w=0.009)
+    change(robot, COMMAND, 29, v=0.236, w=0.006)
+
+
+def leave_the_curve(robot: Witnessed) -> None:
+    """A slow command turns as if it had passed through zero."""
+    change(robot, COMMAND, 20, v=0.001, w=TAG_UNIT / 30)
+    change(robot, COMMAND, 21, v=0.002)
+
+
 def skip(robot: Witnessed, frozen_us: int) -> None:
     robot.messages = [each for each in robot.messages if each.at_us != 5 * TICK_US]
     robot.freezes += [(5 * TICK_US, 5 * TICK_US + frozen_us)] * bool(frozen_us)
@@ -66,6 +81,8 @@ def restart_forgets(robot: Witnessed, kind: int, second: int) -> None:
 
 CASES: list[tuple[str, Callable[[Witnessed], None]]] = [
     ("P1: too old at the start", lambda robot: change(robot, FRAME, 110, time_us=1_899_000)),
+    ("P1: the base may keep a command past the expiry",
+     lambda robot: change(robot, COMMAND, 127, time_us=2_701_000)),
     ("P2: frame not newer", lambda robot: change(robot, COMMAND, 124, w=TAG_UNIT)),
     ("P3: not braking without a plan", lambda robot: change(robot, COMMAND, 28, v=0.24)),
     ("P3: a plan drove after a local stop",
@@ -74,6 +91,8 @@ CASES: list[tuple[str, Callable[[Witnessed], None]]] = [
     ("P4: a tick was missed", lambda robot: skip(robot, 0)),
     (BRIEF_STALL, lambda robot: skip(robot, 11_000)),
     ("P5: another robot's plan drove", lambda robot: change(robot, COMMAND, 24, w=0.5)),
+    ("P5: another robot's plan drove", blend_twice),
+    ("P5: another robot's plan drove", leave_the_curve),
     (orders.RULES[orders.OVERRUN], lambda robot: restart_forgets(robot, orders.CLEAR, 2)),
     (orders.RULES[orders.LIMIT], lambda robot: restart_forgets(robot, orders.LIFT, 8)),
     (orders.RULES[orders.HOLD], lambda robot: end_late(robot, orders.RESUME, 4)),

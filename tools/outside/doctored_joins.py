@@ -28,6 +28,8 @@ JOIN_CASES: Cases = [
     (NOT_FULLY, lambda run: add(run.named("frames", blend(run), "frame"), "t_us", -1000)),
     ("P4: a renewal changed the speed", lambda run: add([renewal(run)[1]], "v", 0.001)),
     ("P4: a renewal reached a base that was braking", renew_late),
+    ("P4: a renewal reached a base that was braking",
+     lambda run: put(run.both(renewal(run)[0]), source="brake")),
     ("P2: a renewal for no newer frame",
      lambda run: put([renewal(run)[1]], frame=renewal(run)[0]["frame"])),
     ("P1: no fresh plan covers a renewal", lambda run: age_frame(run, renewal(run)[1], 499_000)),

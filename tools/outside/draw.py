@@ -1,7 +1,10 @@
-"""Draws scenarios with odd but legal values, for the simulator."""
+"""Draws scenarios with odd but legal values."""
 
 import json
 import random
+import subprocess
+import sys
+from pathlib import Path
 
 from scenario import Table
 
@@ -9,7 +12,13 @@ KINDS = ("kill", "pause", "power_loss", "wipe", "drain", "cut", "link", "disk_st
          "clock_step", "slow")
 
 
-def draw(seed: int, mixed: bool, simulated: bool) -> str:
+def draw(kind: str, seed: int, simulated: bool) -> str:
+    if kind == "stalled":
+        return _stalled(seed, simulated)
+    return _placed(seed) if kind == "placed" else _odd(seed, kind == "mixed", simulated)
+
+
+def _odd(seed: int, mixed: bool, simulated: bool) -> str:
     """Faults end by 16 s. Any fleet drawn here has time for a plan, so it must drive after them."""
     rng = random.Random(seed)
     pick = rng.choice
@@ -97,6 +106,104 @@ def _mix(rng: random.Random, robots: list[Table], servers: list[Table], accept_m
                      camera_fps=pick([group["camera_fps"], 14.99, 29.97]),
                      limits=dict(expire_after_ms=pick([accept_ms, 500, 900]),
                                  stop_within_m=pick([0, 0.05, 0.15])))
+
+
+def _on_a_base(rng: random.Random, name: str) -> Table:
+    """A group on any base. It may be slower than the fleet, so that relays must slow its plans."""
+    pick = rng.choice
+    base = pick(["keeper", "keeper", "keeper", "stamped", "stamped", "timeout", "deadlines"])
+    timeout_ms = pick([40, 50, 50, 90]) * (base in ("stamped", "timeout"))
+    longest_s = min(260, 300 - timeout_ms) / 1000 - 0.0005
+    speed, turn = pick([0.81, 0.93, 1, 1, 1.03]), pick([1.25, 1.5, 1.5])
+    ease_m = pick([0, 0, 0, 0.16])
+    own: dict[str, Table] = dict(
+        keeper=dict(base_link_ms=pick([0, 1, 1, 3, 3.3 if ease_m else 3.8])),  # The most, for P4.
+        stamped=dict(base_limiter=True))
+    return dict(
+        name=name, base=base, **own.get(base, {}), sync_ms=pick([0, 10, 25]),
+        camera_ms=pick([0, 35]), camera_fps=pick([14, 15, 29]), trip_m=pick([[2, 9], [30, 40]]),
+        chain=pick([True, False]), clock_drift_ppm=pick([0, 100, 100, 1000]), limits=dict(
+            max_speed=speed, brake=round(speed / pick([0.1, 0.2, longest_s, longest_s]), 3),
+            max_turn_rate=turn, turn_brake=round(turn / pick([0.15, longest_s]), 3),
+            max_accel=pick([1.5, 1.5, 6]), expire_after_ms=pick([500, 500, 513, 800]),
+            stop_within_m=ease_m, base_timeout_ms=timeout_ms))
+
+
+def _stalled(seed: int, simulated: bool) -> str:
+    """Boards stall, freeze and lose power again and again, at periods that walk through a tick."""
+    rng = random.Random(seed)
+    robots = [_on_a_base(rng, f"r{group}") | dict(count=2) for group in range(3)]
+    kinds: list[Table] = [
+        *(dict(kind="pause", for_s=round(rng.uniform(*span), 4), every_s=rng.uniform(0.4, 1.5))
+          for span in ((0.002, 0.008), (0.01, 0.0119), (0.013, 0.07))),
+        dict(kind="pause", for_s=0.33), dict(kind="power_loss", for_s=0.05),
+        dict(kind="kill", for_s=0.02), dict(kind="drain", for_s=0.5),
+        dict(kind="speed_limit", for_s=0.3, to=rng.choice([0, 0.3])),
+        dict(kind="disk_stall", for_s=0.06), dict(kind="cut", for_s=0.7),
+        *[dict(kind="local_stop", for_s=0.05)] * simulated]
+    faults = [dict(at_s=round(rng.uniform(2, 4), 4), target=rng.choice(robots)["name"]) | kind
+              | dict(every_s=round(kind.get("every_s", rng.uniform(2, 5)), 4))
+              for kind in kinds if rng.random() < 0.7]
+    if simulated and rng.random() < 0.7:
+        faults.append(dict(at_s=2, kind="pause", target=rng.choice(robots)["name"], share=0.1,
+                           at_step="sending", hold_ms=rng.choice([11, 30, 60])))
+    return "\n".join([
+        "# expect: robots_never_driven <= 0", f"seed = {seed}", "warmup_s = 1", "duration_s = 20",
+        "relays = { count = 2 }", *toml_tables("[[robots]]", robots),
+        *toml_tables("[[servers]]", [dict(count=8, slots=6, median_ms=rng.choice([90, 250, 300]))]),
+        *toml_tables("[[faults]]", faults), ""])
+
+
+def _placed(seed: int) -> str:
+    """Sites on radios share a far pool, while cells, lines and nodes fail. Faults end by 15 s."""
+    rng = random.Random(seed)
+    pick = rng.choice
+    sites = [f"site-{site}" for site in range(pick([1, 2, 3]))]
+    tables: dict[str, list[Table]] = dict(
+        places=[dict(name="zone", relays=0)], paths=[], radios=[], robots=[], faults=[],
+        servers=[dict(name="far", place="zone", count=pick([4, 9]), median_ms=pick([50, 150]),
+                      batch=pick([1, 8]), slots=2)])
+    faults: list[Table] = [dict(kind="line_down", target="zone"),
+                           dict(kind=pick(["power_loss", "drain"]), target="far")]
+    for site in sites:
+        tables["places"].append(dict(name=site, relays=pick([1, 2, 3]),
+                                     line_mbit_s=pick([0, 20, 200]),
+                                     shares_servers=pick([True, False])))
+        tables["paths"] += [dict(between=[site, other], round_trip_ms=pick([2, 30, 70]),
+                                 jitter_ms=pick([0, 3]), loss=pick([0, 0.002]))
+                            for other in ["zone", *sites[:sites.index(site)]]
+                            if other == "zone" or rng.random() < 0.5]
+        tables["radios"] += [dict(name=f"{site}-{radio}", place=site, cells=pick([1, 3]),
+                                  roam_every_m=pick([0, 4, 25]), marks=pick([True, False]))
+                             for radio in ("wifi", "cellular")[:pick([1, 1, 2])]]
+        tables["robots"].append(_on_a_base(rng, f"{site}-robots")
+                                | dict(place=site, count=pick([1, 3, 8])))
+        tables["servers"] += [dict(name=f"{site}-own", place=site, count=1, slots=2, median_ms=100)
+                              ] * pick([0, 1])
+        faults += [dict(kind="line_down", target=site), dict(kind="line_rate", target=site, to=2),
+                   dict(kind="radio_down", target=f"{site}-wifi{pick(['', ':0'])}"),
+                   dict(kind=pick(["kill", "pause", "wipe"]), target=f"{site}-relays:0"),
+                   dict(kind=pick(["power_loss", "pause"]), target=f"{site}-robots:0")]
+    tables["faults"] = [dict(at_s=round(rng.uniform(4, 11), 3), for_s=pick([0.03, 1, 4])) | fault
+                        for fault in rng.choices(faults, k=pick([1, 3, 8]))]
+    return "\n".join([
+        "# expect: first_back_s <= 2", "# expect: robots_never_driven <= 0", f"seed = {seed}",
+        "warmup_s = 1", "duration_s = 22",
+        *(line for name, each in tables.items() for line in toml_tables(f"[[{name}]]", each)), ""])
+
+
+def tenth(seed: int) -> str:
+    """At its peak the region loses a zone, then the largest site's line, and more besides."""
+    region = subprocess.check_output(
+        [sys.executable, Path(__file__).resolve().parents[2] / "bench/region.py", "--tenth",
+         "--seed", str(seed), "--fault", "zone", "--then", "line"], text=True)
+    faults: list[Table] = [dict(at_s=42, for_s=5, kind="kill", target="site-0-relays:0"),
+                           dict(at_s=44, for_s=2, kind="power_loss", target="site-1-runners"),
+                           dict(at_s=46, for_s=5, kind="radio_down", target="site-2-wifi:25%"),
+                           dict(at_s=48, for_s=0.03, kind="pause", target="site-0-runners"),
+                           dict(at_s=55, for_s=5, kind="wipe", target="site-3-relays")]
+    return "\n".join(["# expect: first_back_s <= 2", "# expect: half_back_s <= 2", region,
+                      *toml_tables("[[faults]]", faults), ""])
 
 
 def _toml(value: object) -> str:

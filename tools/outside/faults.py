@@ -16,6 +16,7 @@ ENDINGS = (*DEATHS, "drain")
 DISK_FAULTS = ("disk_stall", "disk_full")
 FOREVER = 1 << 62
 LAST_DRAIN_US = 2 * SECOND_US
+CLOCKS_US = 10_000  # How far two machines' run clocks, or a fault and its record, may be apart.
 HELD_UP_US = 8000
 STALLED_US = 1000
 TIMER_PERIOD_US = 500
@@ -33,7 +34,9 @@ class Faults:
         self.spans: dict[str, list[Span]] = defaultdict(list)
         times: dict[tuple[int, str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
         for row in small_table(folder / "faults.csv"):
-            times[int(row["fault"]), row["node"]][int(row["undone"])].append(int(row["run_us"]))
+            cells = scenario.targets(row["node"]) if row["kind"] == "radio_down" else []
+            for node in cells or [row["node"]]:
+                times[int(row["fault"]), node][int(row["undone"])].append(int(row["run_us"]))
         targets = [set(scenario.targets(fault["target"])) for fault in scenario.faults]
         for (index, node), (made, undone) in times.items():
             fault = scenario.faults[index]
@@ -48,6 +51,11 @@ class Faults:
             for span in self.during(relay, ("drain",), 0, FOREVER) if all(
                 self.during(other, (*ENDINGS, "pause", "cut"), span.start, span.start)
                 for other in scenario.relays)]
+
+        # A cell's robots are silent for this long, however soon it is back.
+        self._rejoins = [(span.start, span.start + micros(radio["rejoin_s"]))
+                         for cell, radio in scenario.cells.items()
+                         for span in self.spans.get(cell, [])]
 
         late = [(int(row["run_us"]), int(row["late_us"]))
                 for row in small_table(folder / "timer.csv")]
@@ -74,6 +82,8 @@ class Faults:
                 if not (all(any(-1000 <= at - planned <= SECOND_US for planned in due)
                             for at in struck)
                         and all(any(-1000 <= at - planned <= SECOND_US for at in struck)
+                                or all(self.during(node, ENDINGS, planned, planned)
+                                       for node in targets[index])  # Then none steers.
                                 for planned in due if planned < scenario.end_us - SECOND_US)):
                     findings.add("faults: not made as the scenario says",
                                  f"{fault['kind']} of {fault['target']}: made {struck[:5]}")
@@ -87,6 +97,9 @@ class Faults:
                         for at, planned in zip(made, due)):
                     findings.add("faults: not made as the scenario says",
                                  f"{fault['kind']} of {node}: due {due[:5]}, made {made[:5]}")
+                # One that strikes just as the run ends is no longer recorded.
+                if fault["kind"] == "pause" and due[len(made):] == [scenario.end_us]:
+                    self.spans[node].append(Span(scenario.end_us, FOREVER, "pause", fault))
 
     def held_up(self, start: int, end: int) -> bool:
         before_end = bisect.bisect_right(self._held_up, (end, FOREVER))
@@ -112,6 +125,10 @@ class Faults:
         return [span for span in self.spans.get(node, [])
                 if span.kind in kinds and span.start <= end and span.end >= start]
 
+    def throughout(self, node: str, kinds: Container[str], start: int, end: int) -> list[Span]:
+        return [span for span in self.during(node, kinds, start, end)
+                if span.start + CLOCKS_US < start and span.end - CLOCKS_US > end]
+
     def troubled(self, node: str, start: int, end: int) -> bool:
         return any(span.kind != "pin" and span.start <= end and span.end >= start
                    for span in self.spans.get(node, []))
@@ -136,7 +153,8 @@ class Faults:
     def calms(self, end_us: int) -> list[tuple[int, int]]:
         """The stretches after a fault in which none is in force. One that stays does not count."""
         storms = _merged([(span.start, span.start if span.end == FOREVER else span.end)
-                          for spans in self.spans.values() for span in spans] + self._last_drains)
+                          for spans in self.spans.values() for span in spans]
+                         + self._last_drains + self._rejoins)
         next_starts = [start for start, _ in storms[1:]] + [end_us]
         return [(end, until) for (_, end), until in zip(storms, next_starts)]
 

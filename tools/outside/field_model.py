@@ -32,7 +32,7 @@ def answer(prompt: str, state: tuple[float, ...]) -> Row:
 
 def spoil(kind: str, rows: list[Row], rng: random.Random) -> list[Row]:
     if kind == "wild" and rng.random() < 0.3:
-        return rng.choice([[(math.nan, 0)], [(1.2, 0)], [(0.5, -math.inf)], [], rows * 2])
+        return rng.choice([[(math.nan, 0)], [(1.26, 0)], [(0.5, -math.inf)], [], rows * 2])
     return {"first-row": rows[:1] * len(rows), "five-rows": (rows[:5] + [(0, 0)] * 64)[:len(rows)],
             "reloads-2": rows[::-1]}.get(kind, rows)
 

@@ -10,9 +10,10 @@ from typing import Any
 from beat import Missed
 from faults import ENDINGS, FOREVER, Faults
 from findings import Findings
+from media import crossed_kb
 from robot import PROMPT_US, Robot
 from scenario import SECOND_US, TICK_US, Scenario, micros
-from tables import NONE
+from tables import NONE, Motor
 
 CALM_US = 2 * SECOND_US
 ARRIVED_M = 0.5
@@ -27,6 +28,7 @@ class Tally:
 
     group: str
     missed: Missed
+    crossed_kb: Counter[tuple[str, str]]
     sums: Counter[str] = field(default_factory=Counter)
     metres: float = 0.0
     wait_us: int = 0
@@ -41,15 +43,15 @@ class Tally:
 
 
 def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
-    result = Tally(robot.group["name"], missed)
+    result = Tally(robot.group["name"], missed, crossed_kb(robot))
     start, end = robot.scenario.start_us, robot.scenario.end_us
     trips = sum(row.trip not in (NONE, following.trip) and start <= row.run_us < end
-                for row, following in pairwise(robot.motors))
+                for row, following in pairwise(robot.records.motors))
     wanting = fresh = stops = jolts = wanting_us = 0
     jolting = False
     wait_from, wait_goal, planned_trip = 0, 0.0, NONE
-    last = None
-    for row in robot.motors:
+    last = old_plan = None
+    for row in robot.records.motors:
         if row.run_us >= end:
             break
         measured = row.run_us >= start
@@ -65,8 +67,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
                 result.metres += last.to_goal_m - row.to_goal_m
         elif row.trip != NONE and measured and row.run_us - last.run_us > 2 * TICK_US:
             result.unseen_us += row.run_us - last.run_us
-        jolted, jolting = jolting, (row.trip != NONE and row.source != "plan"
-                                    and abs(last.v) - abs(row.v) > JOLT + 1e-9)
+        jolted, jolting = jolting, row.trip != NONE and _jolts(robot, last, row)
         if row.trip != NONE:
             if row.trip != last.trip or row.to_goal_m <= wait_goal - 1:
                 wait_from, wait_goal = row.run_us, row.to_goal_m
@@ -74,7 +75,10 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
                 soonest, wait_from = (min(row.run_us, last.run_us + micros(dwell_s))
                                       for dwell_s in robot.group["dwell_s"])
                 result.unseen_us += (wait_from - soonest) * (wait_from - soonest > 2 * TICK_US)
-            if row.source == "plan" or (robot.group["chain"] and last.trip not in (NONE, row.trip)):
+            if row.trip != last.trip:  # The last trip's plan may drive this one's first rows.
+                old_plan = last.boot, last.frame
+            if (row.source == "plan" and (row.boot, row.frame) != old_plan) or (
+                    robot.group["chain"] and last.trip not in (NONE, row.trip)):
                 planned_trip = row.trip
             if measured:
                 wanting += 1
@@ -99,7 +103,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
     result.top_speed = max((abs(row.v) for row in robot.motors), default=0.0)
     for lease in robot.leases:
         if lease.capture_us is not None:
-            start_age = lease.rows[0].t_us - lease.capture_us
+            start_age = lease.rows[0].came_us - lease.capture_us
             end_age = robot.tick_start(lease.rows[-1]) + TICK_US - lease.capture_us
             if robot.limits.only_times_out:
                 end_age = lease.rows[-1].t_us + robot.limits.timeout_us - lease.capture_us
@@ -108,6 +112,12 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
     _time_recoveries(robot, result)
     _time_takeovers(robot, result)
     return result
+
+
+def _jolts(robot: Robot, last: Motor, row: Motor) -> bool:
+    if robot.limits.keeper and last.wheels and row.wheels:
+        return last.source != "plan" and abs(last.wheels[0]) - abs(row.wheels[0]) > JOLT + 1e-9
+    return row.source != "plan" and abs(last.v) - abs(row.v) > JOLT + 1e-9
 
 
 def _time_recoveries(robot: Robot, result: Tally) -> None:
@@ -146,21 +156,27 @@ def _time_takeovers(robot: Robot, result: Tally) -> None:
                     robot.scenario.end_us)) - span.start
 
 
+def _ride(tallies: list[Tally]) -> dict[str, float]:
+    """The figures that the fleet and each place have alike."""
+    sums = sum((each.sums for each in tallies), Counter[str]())
+    metres = sum(each.metres for each in tallies)
+    return {"metres": metres,
+            "stops_per_100m": 100 * sums["stops"] / metres if metres > 0 else 0,
+            "jolts_per_m": sums["jolts"] / metres if metres > 0 else 0,
+            "fresh_share": sums["fresh"] / max(1, sums["wanting"]),
+            "wait_max_s": max((each.wait_us for each in tallies), default=0) / SECOND_US}
+
+
 def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> dict[str, float]:
     sums = sum((each.sums for each in tallies), Counter[str]())
     metres = sum(each.metres for each in tallies)
     waits = sorted(each.wait_us / SECOND_US for each in tallies)
-    figures: dict[str, float] = {
-        "metres": metres,
+    figures: dict[str, float] = _ride(tallies) | {
         "metres_per_server_s": metres / (scenario.slots * scenario.duration_s or math.inf),
         "trips_per_hour": sums["trips"] * 3600 / scenario.duration_s,
-        "stops_per_100m": 100 * sums["stops"] / metres if metres > 0 else 0,
-        "jolts_per_m": sums["jolts"] / metres if metres > 0 else 0,
         "unleased_share": sum(each.unleased_m for each in tallies) / (
             sum(each.turned_m for each in tallies) or math.inf),
-        "fresh_share": sums["fresh"] / max(1, sums["wanting"]),
         "wait_p99_s": _rank(waits, 0.99),
-        "wait_max_s": _rank(waits, 1),
         "promises.ordered.plans": sums["plans"],
         "promises.logged.commands": sums["commands"],
         "promises.bounded.top_speed": max((each.top_speed for each in tallies), default=0),
@@ -184,6 +200,10 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
         figures[f"groups.{group}.wait_max_s"] = max(each.wait_us for each in members) / SECOND_US
         figures[f"groups.{group}.wanting_s"] = sum(
             each.sums["wanting_us"] for each in members) / SECOND_US
+    places = {group["name"]: group["place"] for group in scenario.robots.values()}
+    for place in scenario.places.keys() & places.values():
+        ride = _ride([each for each in tallies if places[each.group] == place])
+        figures |= {f"places.{place}.{name}": value for name, value in ride.items()}
     backs = [sorted(each.back_us[start] / SECOND_US for each in tallies if start in each.back_us)
              for start, _ in faults.calms(scenario.end_us)]
     for name, share in (("first_back_s", 0), ("half_back_s", 0.5), ("all_back_s", 1)):
@@ -209,13 +229,12 @@ def check_expected(figures: dict[str, float], scenario: Scenario, findings: Find
             findings.add(f"expected: {name}", f"{figures[name]:.4g} is not {sign} {bound:g}")
 
 
-def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Scenario,
-                 findings: Findings) -> None:
-    def differs(name: str, theirs: object, ours: object) -> None:
-        findings.add(f"report: {name}", f"Leash says {theirs}, the tables {ours}")
-
+def _slacks(figures: dict[str, float], scenario: Scenario, place: str | None) -> dict[str, float]:
+    figures = figures | {name.rpartition(".")[2]: value for name, value in figures.items()
+                         if name.startswith(f"places.{place}.")}
+    robots = sum(place in (None, group["place"]) for group in scenario.robots.values())
     # A row is a tick wide, so each robot's trips may be cut a tick apart at each of their ends.
-    cuts = 2 * (len(scenario.robots) + figures["trips_per_hour"] * scenario.duration_s / 3600)
+    cuts = 2 * (robots + figures["trips_per_hour"] * scenario.duration_s / 3600)
     limits = [scenario.fleet_limits, *scenario.limits.values()]
     slack_m = cuts * max(each.axes[0].top for each in limits) / 50
     # The base's first row of its own comes three ticks after the last command.
@@ -226,22 +245,33 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
         "metres_per_server_s": slack_m / (scenario.slots * scenario.duration_s or math.inf),
         "fresh_share": 1e-3, "oldest_at_start_ms": 1e-3,
         # The report also counts the further tick for which a command stays valid.
-        "oldest_at_end_ms": (TICK_US + PROMPT_US) / 1000,
+        "oldest_at_end_ms": (TICK_US + PROMPT_US + max(each.lag_us for each in limits)) / 1000,
         **{name: figures[name] * slack_m / max(figures["metres"], 1e-9)
            for name in ("stops_per_100m", "jolts_per_m")}}
     # A robot's last row may fall on either side of the end. The tables do not say when a task that
     # is kept until done ended, and so not whether a trip's first stop is its own.
     one_per_m = 1 / max(figures["metres"], 1e-9)
-    slacks["jolts_per_m"] += len(scenario.robots) * one_per_m
+    slacks["jolts_per_m"] += robots * one_per_m
     if any(group["until_done"] for group in scenario.robots.values()):
         slacks["stops_per_100m"] += 100 * cuts / 2 * one_per_m
+    return slacks
+
+
+def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Scenario,
+                 findings: Findings) -> None:
+    def differs(name: str, theirs: object, ours: object) -> None:
+        findings.add(f"report: {name}", f"Leash says {theirs}, the tables {ours}")
+
+    limits = [scenario.fleet_limits, *scenario.limits.values()]
+    slacks = {place: _slacks(figures, scenario, place) for place in (None, *scenario.places)}
     for name, ours in figures.items():
         theirs: Any = report
         for key in name.split("."):
             theirs = theirs.get(key) if isinstance(theirs, dict) else None
         if theirs is None and name not in REQUIRED and "." not in name:
             continue
-        if theirs is None or abs(theirs - ours) > slacks.get(name.split(".")[-1], 0) + 1e-6:
+        slack = slacks[name.split(".")[1] if name.startswith("places.") else None]
+        if theirs is None or abs(theirs - ours) > slack.get(name.split(".")[-1], 0) + 1e-6:
             differs(name, theirs, ours)
 
     # That tick can only add to the age, and only as far as the expiry.

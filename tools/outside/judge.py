@@ -8,6 +8,7 @@ import argparse
 import json
 import multiprocessing
 import sys
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,11 +18,13 @@ from credit import check_log
 from faults import Faults
 from figures import Tally, check_expected, check_report, fleet_figures, tally
 from findings import Findings
+from media import check_media
 from robot import Robot
 from scenario import Scenario, micros
 from steering import check_steering
 from tables import Tables
 from timing import check_envelope, check_timing
+from wheels import check_wheels
 
 # Workers inherit these by fork, which spares copying the tables to them.
 _run: tuple[Tables, Scenario, Faults, bool]
@@ -41,6 +44,7 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     motion.check_renewals(robot)
     motion.check_instructions(robot)
     check_envelope(robot)
+    check_wheels(robot)
     check_steering(robot)
     if simulated:
         check_timing(robot)
@@ -68,7 +72,10 @@ def judge(scenario_path: Path, folder: Path, report: Path | None = None,
     figures = fleet_figures([each for _, each in results if each], scenario, faults)
     check_expected(figures, scenario, findings)
     if report:
-        check_report(json.loads(report.read_text()), figures, scenario, findings)
+        reported = json.loads(report.read_text())
+        check_report(reported, figures, scenario, findings)
+        crossed = sum((each.crossed_kb for _, each in results if each), Counter[tuple[str, str]]())
+        check_media(reported, crossed, scenario, findings)
     return findings, figures
 
 

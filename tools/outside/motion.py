@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from beat import excused
-from robot import NOTICE_US, PROMPT_US, VALID_US, Robot, on_run_clock
+from robot import AT_REST, NOTICE_US, PROMPT_US, VALID_US, Robot, on_run_clock
 from scenario import TICK_US, Axis
 from tables import NONE, Motor
 
@@ -16,6 +16,7 @@ EASED_TICKS = 14
 QUARTERS = 4
 PLAN_US = 2_000_000  # The fake model's steps.
 LONGEST_WAIT_US = 7700
+STAMP_SPARE_US = 3000  # What a lease loses on a base that reads stamps, besides the lag.
 
 
 def check_fresh(robot: Robot) -> None:
@@ -25,7 +26,7 @@ def check_fresh(robot: Robot) -> None:
         if lease.capture_us is None:
             robot.broke("P1: no such frame", first)
             continue
-        age = first.t_us - lease.capture_us
+        age = first.came_us - lease.capture_us
         if not 0 < age <= limits.accept_us:
             robot.broke("P1: too old at the start", first, f"{age} us")
         age = max(robot.tick_start(last) + TICK_US - PROMPT_US, last.t_us) - lease.capture_us
@@ -48,7 +49,7 @@ def check_order(robot: Robot) -> None:
     seen = {row.boot for row in robot.motors[:1]}
     for earlier, later in pairwise(robot.motors):
         if later.run_us < earlier.run_us or (
-                later.boot == earlier.boot and later.t_us < earlier.t_us):
+                later.boot == earlier.boot and later.came_us < earlier.came_us):
             robot.broke("form: rows out of order", later)
         if later.boot != earlier.boot:
             if later.boot in seen or later.source == "watchdog":
@@ -63,21 +64,22 @@ def check_order(robot: Robot) -> None:
 
 def check_stops_and_bounds(robot: Robot) -> None:
     linear, angular = robot.limits.axes
-    last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
+    before = last = AT_REST
     planned: Motor | None = None
     rolled_m, eased, left_out, lease_end_us, cut = 0.0, False, 0, 0, False
     for row, replaced_us in zip(robot.motors, robot.replaced_us):
         if last in robot.renewed and (row.boot, row.tick) != (last.boot, last.tick + 1):
             lease_end_us = robot.holds_us(last)
         if (last.v or last.w) and robot.rested_between(last, row):
-            if planned and robot.rests_at(last) > on_run_clock(lease_end_us + STOP_US, planned):
+            if planned and not row.wheels and (
+                    robot.rests_at(last) > on_run_clock(lease_end_us + STOP_US, planned)):
                 robot.broke("P3: not at rest within 300 ms", last)
             last = last._replace(v=0.0, w=0.0)
         moved = bool(last.v or last.w)
         if row.source == "stop" and (row.v or row.w):
             robot.broke("P3: a stop that moves", row)
         if not (moved or row.v or row.w or row.source == "plan"):
-            last = row
+            before, last = last, row
             continue
         if abs(row.v) > linear.top + ROUNDING or abs(row.w) > angular.top + ROUNDING:
             robot.broke("P4: too fast", row)
@@ -85,7 +87,12 @@ def check_stops_and_bounds(robot: Robot) -> None:
             cut = True
             if last.source == "plan":
                 lease_end_us = max(lease_end_us, min(robot.tick_start(row), robot.expires_us(last)))
-            if row.source == "plan" or not (_slows(last.v, row.v) and _slows(last.w, row.w)):
+            # The robot must brake as if a lost command had come, which may only undo a rise.
+            lost = lost_command(robot, last, row)
+            planned = lost if lost.source == "plan" else planned
+            if row.source == "plan" or not all(
+                    _slows(held, speed) or (held == speed and _slows(unsent, speed))
+                    for held, unsent, speed in ((last.v, lost.v, row.v), (last.w, lost.w, row.w))):
                 robot.broke("P3: not braking after a freeze", row, f"after {last.v} {last.w}")
         elif not (_reachable(last.v, row.v, linear) and _reachable(last.w, row.w, angular)):
             robot.broke("P4: too sudden", row, f"after {last.v} {last.w}")
@@ -100,6 +107,13 @@ def check_stops_and_bounds(robot: Robot) -> None:
         if abs(row.v) < limit and (blend_us := _blend_us(robot, last, row)):
             fully_v, fully_w, left_out = row.v, row.w, 0
             lease_end_us += blend_us
+        if limit and abs(row.v) <= limit and runs_out(robot, last, row):
+            fully_v, fully_w = row.v, row.w
+        # The run-out stated the speeds at its tick's start, so this row has those at its end.
+        if abs(row.v) < limit and runs_out(robot, before, last) and (blend_us := _blend_us(
+                robot, before, row._replace(tick=row.tick - 1))):
+            fully_v, fully_w, left_out = row.v, row.w, 0
+            lease_end_us += blend_us
         if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
             robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
         if limit == 0 and (row.source == "plan" or abs(row.w - fully_w) > ROUNDING):
@@ -112,7 +126,7 @@ def check_stops_and_bounds(robot: Robot) -> None:
                     and limit == math.inf and not _called_off(robot, planned, row, replaced_us)):
                 rolled_m += abs(row.v) * TICK_US / 1e6
                 eased = eased or abs(row.v - fully_v) > ROUNDING
-                _check_easing(robot, planned, last, row, rolled_m if eased else 0)
+                _check_easing(robot, planned, last, row, rolled_m if eased else 0, left_out)
             elif abs(row.v - fully_v) > ROUNDING or abs(row.w - fully_w) > ROUNDING:
                 robot.broke("P3: not braking at the full rate", row, f"after {last.v} {last.w}")
             if planned is None or planned.boot != row.boot:
@@ -121,13 +135,28 @@ def check_stops_and_bounds(robot: Robot) -> None:
                 robot.broke("P3: not at rest within 300 ms", row)
             elif row.source == "brake" and row.frame != planned.frame:
                 robot.broke("P5: a brake names another plan", row)
-        last = row
-    if (last.v or last.w) and last.run_us < robot.scenario.end_us - VALID_US - TICK_US:
+        before, last = last, row
+    if (last.v or last.w) and not last.wheels and (
+            last.run_us < robot.scenario.end_us - VALID_US - TICK_US):
         robot.broke("P3: left moving", last)
 
 
-def _blend_us(robot: Robot, last: Motor, row: Motor) -> int:
-    """How far into its tick the lease reaches, if the row is no faster than a brake from then."""
+def lost_command(robot: Robot, last: Motor, row: Motor) -> Motor:
+    """What the row's plan may have sent on the tick after `last`. If nothing, `last` itself."""
+    return next((last._replace(v=entry.v, w=entry.w, source="plan", frame=entry.credit.frame)
+                 for entry in robot.records.log.get((last.boot, last.tick + 1), ())
+                 if entry.source == "plan" and entry.credit and not entry.confirmed
+                 and row.frame in (entry.credit.frame, NONE)), last)
+
+
+def runs_out(robot: Robot, last: Motor, row: Motor) -> bool:
+    """Whether the row tells a keeper to hold its speeds, in the tick in which a lease expires."""
+    return (robot.limits.keeper and (last.v, last.w) == (row.v, row.w)
+            and 0 < _lease_left_us(robot, last, row) < TICK_US + PROMPT_US)
+
+
+def _lease_left_us(robot: Robot, last: Motor, row: Motor) -> int:
+    """How far into the tick of a stop's first row its lease reaches."""
     if ((last.source, row.source, last.tick + 1) != ("plan", "brake", row.tick)
             or robot.limits.stop_within_m):
         return 0
@@ -136,29 +165,36 @@ def _blend_us(robot: Robot, last: Motor, row: Motor) -> int:
     steps_end_us = robot.records.captures.get((last.boot, last.frame), 0) + PLAN_US
     if steps_end_us < ends_us:  # A plan that has outlasted its steps was slowed.
         ends_us = min(ends_us, steps_end_us if steps_end_us > start_us else start_us + TICK_US)
-    left_us = ends_us - start_us
+    return ends_us - start_us
+
+
+def _blend_us(robot: Robot, last: Motor, row: Motor) -> int:
+    """How far into its tick the lease reaches, if the row is no faster than a brake from then."""
+    left_us = _lease_left_us(robot, last, row)
     axes = list(zip((last.v, last.w), (row.v, row.w), robot.limits.axes))
 
     def within(us: int) -> bool:
         return all(speed * before >= 0 and abs(speed) <= abs(braked(before, us, axis)) + ROUNDING
                    for before, speed, axis in axes)
 
-    fits = 0 < left_us < TICK_US + PROMPT_US and within(TICK_US - left_us) and not within(TICK_US)
+    most_us = TICK_US + PROMPT_US + STAMP_SPARE_US * bool(robot.limits.lag_us)
+    fits = 0 < left_us < most_us and within(TICK_US - left_us) and not within(TICK_US)
     return left_us if fits else 0
 
 
 def check_renewals(robot: Robot) -> None:
     """A command between ticks changes no speed, and holds it only for a fresh and newer plan."""
     limits = robot.limits
-    for last, row in robot.records.renewals:
+    for last, row in robot.renewals:
         capture_us = robot.records.captures.get((row.boot, row.frame), row.t_us)
         if last.tick == NONE or (last.boot, last.v, last.w) != (row.boot, row.v, row.w):
             robot.broke("P4: a renewal changed the speed", row)
-        elif last.source == "plan" and row.t_us > robot.expires_us(last):
+        elif not limits.keeper and (last.source != "plan" or (
+                row.came_us > robot.expires_us(last) + limits.lag_us and not robot.ramps)):
             robot.broke("P4: a renewal reached a base that was braking", row)
         elif row.frame <= last.frame:
             robot.broke("P2: a renewal for no newer frame", row)
-        elif not 0 < row.t_us - capture_us <= limits.accept_us or (
+        elif not 0 < row.came_us - capture_us <= limits.accept_us or (
                 robot.holds_us(last) - PROMPT_US > robot.expires_us(row)):
             robot.broke("P1: no fresh plan covers a renewal", row)
         elif (row.boot, row.frame) not in robot.planned_frames:
@@ -221,17 +257,24 @@ def _called_off(robot: Robot, planned: Motor, row: Motor, replaced_us: int) -> b
             robot, at, row.run_us) for at in (replaced_us, *(span.start for span in drains)))
 
 
-def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_m: float) -> None:
+def eased_ticks(robot: Robot) -> int:
+    """The command of an eased stop that is zero at the latest."""
+    timeout_us = robot.limits.timeout_us
+    return EASED_TICKS - bool(timeout_us) - math.ceil(max(0, timeout_us - VALID_US) / TICK_US)
+
+
+def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_m: float,
+                  left_out: int) -> None:
     ticks = min(row.tick - planned.tick, EASED_TICKS)
     left = 1 - ticks * (ticks + 1) / (EASED_TICKS * (EASED_TICKS + 1))
     for start, before, speed in ((planned.v, last.v, row.v), (planned.w, last.w, row.w)):
         if not _slows(before, speed) or abs(speed) > abs(start) * left + ROUNDING:
             robot.broke("P3: an eased stop slows too little", row, f"after {last.v} {last.w}")
-    if timeout_us := robot.limits.timeout_us:
-        most = EASED_TICKS - 1 - math.ceil((timeout_us - VALID_US) / TICK_US)
+    if robot.limits.timeout_us:
         linear, angular = robot.limits.axes
         full_brake = max(abs(planned.v) / linear.fall, abs(planned.w) / angular.fall)
-        if (row.v or row.w) and row.tick - planned.tick >= max(most, full_brake):
+        full_brake += min(1, left_out / QUARTERS)
+        if (row.v or row.w) and row.tick - planned.tick >= max(eased_ticks(robot), full_brake):
             robot.broke("P3: an eased stop is too long for the base's timeout", row)
     if rolled_m > robot.limits.stop_within_m + ROUNDING:
         robot.broke("P3: an eased stop rolls too far", row, f"{rolled_m} m")
@@ -242,10 +285,11 @@ def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
     if row.source != "watchdog":
         if last.source == "watchdog" or (row.boot, row.tick) != (last.boot, last.tick + 1):
             robot.broke("P4: commanded before the base was at rest", row)
-        elif row.t_us - robot.tick_start(last) > VALID_US:
+        elif row.t_us - robot.tick_start(last) > VALID_US and not robot.ramps:
             robot.broke("P3: a command held for over 40 ms", last)
         return
-    lapse = last.t_us if last.source == "watchdog" else robot.tick_start(last) + VALID_US
+    lapse = last.t_us if last.source == "watchdog" else (
+        robot.tick_start(last) + VALID_US + robot.limits.lag_us)
     if robot.limits.only_times_out and last.source != "watchdog":
         lapse = last.t_us + robot.limits.timeout_us
     if row.t_us > lapse + TICK_US + PROMPT_US:

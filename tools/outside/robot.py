@@ -13,6 +13,7 @@ PROMPT_US = 200
 VALID_US = 40_000
 EASED_VALID_US = 39_000
 NOTICE_US = 50_000  # For word of a trip's end, or a signal, to reach the tick thread.
+AT_REST = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
 
 
 @dataclass
@@ -32,13 +33,23 @@ class Robot:
         self.simulated = simulated
         self.group = scenario.robots[name]
         self.limits = scenario.limits[self.group["name"]]
+        self.cells = scenario.cells_of(self.group)
         self.findings = Findings()
-        self.motors = records.motors
+        # A base that ramps its own wheels is judged by those, and its commands by each other.
+        self.ramps = self.limits.keeper or self.group["base_limiter"]
+        self.motors = [row for row in records.motors if row.tick != NONE or not self.ramps]
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []
         self.needless_fallbacks = 0
         self.planned_frames = {plan[:2] for plan in records.plans}
-        self.renewed = {last for last, _ in records.renewals}
+        self.renewals: list[tuple[Motor, Motor]] = []  # Each, after the row before it.
+        previous = AT_REST
+        for row in records.witnessed:
+            if row.tick == NONE and row.source == "plan":
+                self.renewals.append((previous, row))
+            elif row.tick != NONE or not self.ramps:
+                previous = row
+        self.renewed = {last for last, _ in self.renewals}
 
         for row in self.motors:
             if row.tick != NONE:
@@ -64,7 +75,7 @@ class Robot:
     def _replacements(self) -> list[int]:
         """For each row, when an instruction was last replaced or withdrawn before it."""
         times, changed_us, trip = [], 0, NONE
-        for row in self.motors:
+        for row in self.records.motors:
             if row.trip != trip:
                 chained = self.group["chain"] and row.trip != NONE
                 if self.group["until_done"]:  # It keeps its task until the next trip begins.
@@ -75,7 +86,8 @@ class Robot:
                 elif chained and row.run_us - changed_us <= NOTICE_US:
                     changed_us = 0  # The robot may never have seen so short a dwell.
                 trip = row.trip
-            times.append(changed_us)
+            if row.tick != NONE or not self.ramps:
+                times.append(changed_us)
         return times
 
     def tick_start(self, row: Motor) -> int:
@@ -96,8 +108,10 @@ class Robot:
         if row.source == "watchdog" or (
                 last.source != "watchdog" and (row.boot, row.tick) == (last.boot, last.tick + 1)):
             return False
+        if row.wheels:
+            return not any(row.wheels)
         rest_us, due_us = self.rests_at(last), self._lapse(last) + TICK_US
-        if last.source == "brake" and self.limits.stop_within_m and not self.limits.only_times_out:
+        if last.source == "brake" and not self.limits.only_times_out:  # It may be eased or short.
             rest_us -= VALID_US - EASED_VALID_US
         return rest_us <= due_us and rest_us - PROMPT_US <= row.run_us <= due_us + PROMPT_US
 
@@ -131,4 +145,4 @@ class Robot:
 
 
 def on_run_clock(t_us: int, near: Motor) -> int:
-    return near.run_us + t_us - near.t_us
+    return near.sent_us + t_us - near.t_us

@@ -11,14 +11,18 @@ Table = dict[str, Any]
 
 TICK_US = 20_000
 SECOND_US = 1_000_000
+LOOK_US = 10_000  # A base that reads stamps acts this often.
 LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_accel=1.5, brake=4.0,
               max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0,
               base_timeout_ms=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
               delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
-              dwell_s=[0, 0], until_done=False, views_lead_ms=0, base="deadlines", limits={})
+              dwell_s=[0, 0], until_done=False, views_lead_ms=0, base="deadlines", limits={},
+              base_limiter=False, base_link_ms=1, clock_drift_ppm=100, frame_kb=24, place=None)
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
-               dynamic_batch=1, model_url=None)
+               dynamic_batch=1, model_url=None, place=None)
+PLACES = dict(relays=2, line_mbit_s=0, shares_servers=True)
+RADIOS = dict(name="wifi", cells=20, rejoin_s=3, place=None)
 
 
 @dataclass(frozen=True)
@@ -31,11 +35,15 @@ class Axis:
 
 
 class Limits:
-    def __init__(self, keys: Table, only_times_out: bool = False) -> None:
+    def __init__(self, keys: Table, only_times_out: bool = False, base: str = "") -> None:
         self.only_times_out = only_times_out
+        self.keeper = base == "keeper"
+        self.lag_us = LOOK_US * (base == "stamped")
+        self.stated_tops: tuple[float, float] = keys["max_speed"], keys["max_turn_rate"]
         self.accept_us = round(keys["accept_within_ms"] * 1000)
         self.expire_us = round(keys["expire_after_ms"] * 1000)
-        self.timeout_us: int = round(keys["base_timeout_ms"] * 1000)
+        # Each lease ends this much before its frame's expiry.
+        self.timeout_us: int = self.lag_us or round(keys["base_timeout_ms"] * 1000)
         self.stop_within_m: float = keys["stop_within_m"]
         self.axes = (self._axis(keys["max_speed"], keys["max_accel"], keys["brake"]),
                      self._axis(keys["max_turn_rate"], keys["max_turn_accel"], keys["turn_brake"]))
@@ -45,6 +53,8 @@ class Limits:
         if self.only_times_out:
             top = min(top, brake * max(280_000 - self.timeout_us, TICK_US) / SECOND_US)
             accel = min(accel, brake)
+        if self.lag_us:
+            top = min(top, brake * (260_000 - self.lag_us) / SECOND_US)
         return Axis(top, accel / 50, brake / 50)
 
 
@@ -64,12 +74,19 @@ class Scenario:
         relay_count = relays.get("count", 4) + len(relays.get("join_at_s", []))
         self.robots = _nodes([ROBOTS | group for group in top.get("robots", [{}])])
         self.servers = _nodes([SERVERS | group for group in top.get("servers", [{}])])
-        self.relays = _nodes([dict(name="relays", count=relay_count)])
+        self.places = {place["name"]: PLACES | place for place in top.get("places", [])}
+        self.relays = _nodes([dict(name=f"{name}-relays", count=place["relays"], place=name)
+                              for name, place in self.places.items()]
+                             or [dict(name="relays", count=relay_count, place=None)])
+        self.paths = {frozenset(path["between"]): path for path in top.get("paths", [])}
+        radios = [RADIOS | radio for radio in top.get("radios", [])]
+        self.cells = _nodes([radio | dict(count=radio["cells"]) for radio in radios])
         self.slots = sum(map(_slots, self.servers.values()))
         fleet: Table = LIMITS | top.get("limits", {})
         self.fleet_limits = Limits(fleet)
-        self.limits = {group["name"]: Limits(fleet | group["limits"], group["base"] == "timeout")
-                       for group in self.robots.values()}
+        self.limits = {
+            each["name"]: Limits(fleet | each["limits"], each["base"] == "timeout", each["base"])
+            for each in self.robots.values()}
         self.faults: list[Table] = top.get("faults", [])
 
         # A comment such as "# expect: wait_max_s <= 18" holds one of the figures to a bound.
@@ -79,8 +96,9 @@ class Scenario:
 
     def targets(self, target: str) -> list[str]:
         group, _, part = target.partition(":")
-        nodes = [name for name in (*self.robots, *self.servers, *self.relays)
-                 if name.rpartition(":")[0] == group]
+        nodes = list(self.relays) if group == "relays" else [
+            name for name in (*self.robots, *self.servers, *self.relays, *self.cells, *self.places)
+            if name.partition(":")[0] == group]
         if part.startswith("steering"):
             return nodes
         if part.endswith("%"):
@@ -89,6 +107,11 @@ class Scenario:
             first, _, last = part.partition("-")
             return nodes[int(first):int(last or first) + 1]
         return nodes
+
+    def cells_of(self, group: Table) -> list[str]:
+        """Those that the group's robots may be in."""
+        return [name for name, radio in self.cells.items() if radio["place"] == group["place"]
+                and radio["name"] in group.get("radios", [radio["name"]])]
 
 
 def _slots(server: Table) -> int:

@@ -35,6 +35,11 @@ def check_steering(robot: Robot) -> None:
                 robot.name, ("drain",), before.run_us - SECOND_US, after.run_us):
             continue  # A robot that is shutting down takes no new instruction.
         gap_s = (after.t_us - before.t_us) / SECOND_US
+        if before.wheels and after.wheels:  # They show the distance only while they keep up.
+            gap_s = (after.run_us - before.run_us) / SECOND_US
+            if not (gap_s and before.wheels[0] == after.wheels[0] == before.v) or (
+                    before in robot.renewed):
+                continue
         cosine = max(0, (before.to_goal_m - after.to_goal_m) / (before.v * gap_s))
         # The pose may be read a little after the frame's time, and the robot turns meanwhile.
         run_us = on_run_clock(captured, before)

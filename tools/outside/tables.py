@@ -16,6 +16,7 @@ COLUMNS = {
     "frames": "robot,boot,frame,t_us",
     "answers": "server,robot,boot,frame,model_version,bad,steps",
     "plans": "relay,robot,boot,epoch,frame",
+    "wheels": "robot,t_us,run_us,v,w",
 }
 NONE = -1  # An empty cell.
 
@@ -33,6 +34,18 @@ class Motor(NamedTuple):
     frame: int
     trip: int
     to_goal_m: float
+    link_us: int = 0  # From `t_us` until the base took it, at `run_us`.
+    wheels: tuple[float, float] | None = None  # Their speeds just before that.
+
+    @property
+    def came_us(self) -> int:
+        """On the robot's clock."""
+        return self.t_us + self.link_us
+
+    @property
+    def sent_us(self) -> int:
+        """On the run's clock."""
+        return self.run_us - self.link_us
 
 
 class Credit(NamedTuple):
@@ -66,14 +79,15 @@ class Records:
     captures: dict[tuple[str, int], int]
     answers: dict[tuple[str, int, str], list[Answer]]
     plans: set[tuple[str, int, str, int]]
-    renewals: list[tuple[Motor, Motor]]  # Each command between ticks, after the row before it.
+    witnessed: list[Motor]  # `motors` and the commands between ticks.
 
 
 class Tables:
     def __init__(self, folder: Path, findings: Findings) -> None:
         self.lines: dict[str, dict[str, list[str]]] = {}
         for name, columns in COLUMNS.items():
-            lines = _lines(folder / f"{name}.csv")
+            path = folder / f"{name}.csv"  # A release up to 0.4.0 exports no wheels.
+            lines = _lines(path) if name != "wheels" or path.exists() else iter([columns])
             header = next(lines, "").rstrip("\r\n")
             if not (header + ",").startswith(columns + ","):
                 findings.add("form: header", f"{name}.csv has {header}")
@@ -91,12 +105,14 @@ class Tables:
             return csv.reader(self.lines[name].get(robot, []))
 
         records = Records([], {}, {}, {}, set(), [])
-        for motor in map(_motor, rows("motors")):
+        motors = map(_motor, rows("motors"))
+        if robot in self.lines["wheels"]:
+            motors = map(_with_wheels, zip(motors, rows("wheels"), strict=True))
+        for motor in motors:
+            records.witnessed.append(motor)
             if motor.tick != NONE or motor.source == "watchdog":
                 records.motors.append(motor)
-            elif records.motors and motor.source == "plan":
-                records.renewals.append((records.motors[-1], motor))
-            else:
+            elif not records.motors or motor.source != "plan":
                 raise ValueError(f"motors.csv: {motor}")
         credits: dict[tuple[str, ...], Credit] = {}
         for row in rows("log"):
@@ -140,6 +156,13 @@ def _lines(path: Path) -> Iterator[str]:
             while line.count('"') % 2:
                 line += next(file, '"')
             yield line
+
+
+def _with_wheels(rows: tuple[Motor, list[str]]) -> Motor:
+    motor, (_, t_us, run_us, v, w, *_) = rows
+    if int(run_us) != motor.run_us or not math.isfinite(float(v) + float(w)):
+        raise ValueError(f"wheels.csv: {rows[1]}")
+    return motor._replace(link_us=max(0, int(t_us) - motor.t_us), wheels=(float(v), float(w)))
 
 
 def _motor(row: list[str]) -> Motor:

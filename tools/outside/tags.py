@@ -3,21 +3,27 @@
 Each frame carries a tag, which the model returns as its plan's rate of turning. The robots' limits
 let any such rate be reached, or left, in one step. So each command that a plan gave names its robot
 and frame, and a command with no turn is a brake. Neither the robot's word nor its ticks are needed.
+While a robot speeds up, its turn keeps to the plan's curve, and a command may then fit several
+frames. Some choice among those must keep every promise.
 """
 
+import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 from beat import BRIEF_STALL, BRIEF_US
 from findings import Findings
 from motion import SLACK_US, STOP_US, sudden_pairs, time_needed_us
 from robot import PROMPT_US
-from scenario import TICK_US, Limits
+from scenario import LIMITS, TICK_US, Limits
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)  # orders.py has further kinds.
-ROBOTS = 64
 TAG_UNIT = 2e-6
+ROUNDED = 1.6e-6  # Of a speed.
+FIRST_STEP = Limits(LIMITS).axes[0].rise
 HELD_UP_US = 8000
 UNSEEN_US = 750  # The timer sleeps through this much of a stall.
 
@@ -41,9 +47,23 @@ class Witnessed:
     freezes: list[tuple[int, int]] = field(default_factory=list)
     deaths: list[int] = field(default_factory=list)
 
-    def commands(self) -> list[Message]:
+    def taken(self) -> list[Message]:
         return [each for each in self.messages if each.kind == COMMAND and (
             self.timeout_us or each.at_us <= each.accept_by_us)]
+
+    def renewals(self) -> set[Message]:
+        """Each repeats a command within its tick, to the end of the next."""
+        return {each for last, each in pairwise(self.taken())
+                if (each.v, each.w) == (last.v, last.w)
+                and each.accept_by_us <= last.at_us + TICK_US
+                and last.time_us < each.time_us <= each.accept_by_us + TICK_US}
+
+    def commands(self) -> list[Message]:
+        renewals = self.renewals()
+        return [each for each in self.taken() if each not in renewals]
+
+    def frames(self) -> list[Message]:
+        return [each for each in self.messages if each.kind == FRAME]
 
     def lapse_us(self, command: Message) -> int:
         return command.at_us + self.timeout_us if self.timeout_us else command.time_us
@@ -65,18 +85,45 @@ def tag_of(turn: float) -> int:
     return round(turn / TAG_UNIT)
 
 
+def fitting(frames: list[Message], v: float, w: float, last_w: float,
+            may_reverse: bool = True) -> list[Message]:
+    """Those whose plan can give that command. A turn need not fall to the curve."""
+    def fits(frame: Message, v: float) -> bool:
+        share = min(1, max(0, v / frame.v)) if frame.v else 1
+        off = w - frame.w * share
+        slack = ROUNDED * (1 + frame.w / abs(frame.v)) if share < 1 else TAG_UNIT / 2
+        return off >= -slack and (off <= slack or w <= min(last_w, frame.w))
+
+    # A tick that passes through zero turns as the first from rest would.
+    speeds = {v, math.copysign(max(abs(v), FIRST_STEP), v) if v and may_reverse else v}
+    return [frame for frame in frames if any(fits(frame, speed) for speed in speeds)]
+
+
+def _blends(limits: Limits, last: Message, command: Message) -> bool:
+    """Both axes have braked for the same part of a tick. If that part is what follows the last
+    command's deadline, the plan itself may have slowed the robot by more."""
+    share = (last.w - command.w) / limits.axes[1].fall
+    more = abs(last.v) - abs(command.v) - share * limits.axes[0].fall
+    lapsed_us = command.accept_by_us - last.time_us
+    from_expiry = lapsed_us > 0 and last.v * command.v > 0 and abs(lapsed_us - share * TICK_US) <= 1
+    return share > 0 and abs(last.v - command.v) > ROUNDED and more > -ROUNDED and (
+        more < ROUNDED or from_expiry)
+
+
 def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
     """Returns counts of what it saw."""
     def broke(rule: str, command: Message, detail: object = "") -> None:
         findings.add(rule, f"{robot.name} at {command.at_us} ({command.v} {command.w}) {detail}")
 
     limits, commands, seen = robot.limits, robot.commands(), Counter[str]()
-    captures = {tag_of(each.w): each.time_us for each in robot.messages if each.kind == FRAME}
+    frames, captures = robot.frames(), dict[Message, int]()
+    driving: list[Message] = []  # The frames whose plan can have given the last command.
     for since, at, _ in sudden_pairs([each.at_us for each in commands],
                                      [each.v for each in commands], limits.axes[0]):
         broke("P4: too sudden in real time", commands[at],
               f"{commands[at].at_us - commands[since].at_us} us after {commands[since].v}")
     newest_us = lease_end_us = due_us = 0
+    blends = False
     for last, command, following in zip([commands[0]] + commands, commands,
                                         commands[1:] + [commands[-1]._replace(at_us=1 << 62)]):
         gap_us, lapse_us = command.at_us - last.at_us, robot.lapse_us(command)
@@ -104,22 +151,28 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
         late_us = robot.delayed_us(command) if robot.timeout_us else 0
         if late_us and robot.held_up(command.at_us - TICK_US, command.at_us):
             late_us = max(late_us, gap_us)
-        if command.w:
-            captured_us = captures.get(tag_of(command.w))
+        blends = not blends and _blends(limits, last, command)  # A stop has only one.
+        turns = command.w and not blends
+        fit = fitting([each for each in frames if each.at_us < command.at_us
+                       and (turns or each.time_us > command.at_us - limits.expire_us)],
+                      command.v, command.w, last.w, last.v * command.v <= 0)
+        tests: dict[str, Callable[[Message], bool]] = {
+            "P5: another robot's plan drove": lambda _: True,
+            "P2: frame not newer": lambda frame: frame in driving or frame.time_us > newest_us,
+            "P1: too old at the start": lambda frame: frame in driving or (
+                command.at_us - frame.time_us <= limits.accept_us + late_us),
+            "P1: the base may keep a command past the expiry":
+                lambda frame: bool(lapse_us - frame.time_us <= limits.expire_us + late_us)}
+        for rule, test in tests.items():
+            if not (fit := list(filter(test, fit))) and turns:
+                broke(rule, command)
+                break
+        driving = fit
+        if turns:
             lease_end_us = min(lapse_us, following.at_us, command.at_us + TICK_US)
-            if captured_us is None:
-                broke("P5: another robot's plan drove", command, tag_of(command.w) % ROBOTS)
-                continue
-            if command.w != last.w:
-                seen["plans"] += 1
-                if captured_us <= newest_us:
-                    broke("P2: frame not newer", command)
-                if command.at_us - captured_us > limits.accept_us + late_us:
-                    broke("P1: too old at the start", command, command.at_us - captured_us)
-            newest_us = captured_us
-            if lapse_us - captured_us > limits.expire_us + late_us:
-                broke("P1: the base may keep a command past the expiry", command,
-                      lapse_us - captured_us)
+            if driving:
+                seen["plans"] += driving[0].time_us > newest_us
+                newest_us, captures[command] = driving[0].time_us, driving[-1].time_us
         elif command.v:
             if not 0 < command.v / (last.v or -command.v) < 1:
                 broke("P3: not braking without a plan", command, f"after {last.v}")
@@ -140,7 +193,7 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
                 each.at_us > since_us + robot.delayed_us(each) + PROMPT_US):
             if held:
                 broke("P3: a plan drove after a local stop", each, each.at_us - since_us)
-            elif captures.get(tag_of(each.w), replaced_us) < replaced_us:
+            elif captures.get(each, replaced_us) < replaced_us:
                 broke("instruction: a replaced task's plan drove", each, each.at_us - replaced_us)
     return seen
 
@@ -155,10 +208,15 @@ def judge_log(robot: Witnessed, rows: list[dict[str, str]], answered: set[tuple[
     for v, tag in Counter(key(each.v, each.w) for each in robot.commands()) - logged:
         if v or tag:
             findings.add("P5: not in the log", f"{robot.name}: {v} um/s of {tag}")
-    frames: dict[tuple[str, str], int] = {}
+    frames, turns = robot.frames(), dict[tuple[str, int], float]()
+    fit: dict[tuple[str, str], list[Message]] = {}
     for row in rows:
-        tag = tag_of(float(row["w"]))
-        if row["source"] == "plan" and (
-                (row["model_version"], tag) not in answered
-                or frames.setdefault((row["boot"], row["frame"]), tag) != tag):
-            findings.add("P5: the model gave no such answer", f"{robot.name}: {row}")
+        boot, tick, w = row["boot"], int(row["tick"]), float(row["w"])
+        turns[boot, tick] = max(w, turns.get((boot, tick), 0))
+        if row["source"] == "plan":
+            fit[boot, row["frame"]] = [
+                each for each in fitting(fit.get((boot, row["frame"]), frames), float(row["v"]), w,
+                                         turns.get((boot, tick - 1), 0))
+                if (row["model_version"], tag_of(each.w)) in answered]
+            if not fit[boot, row["frame"]]:
+                findings.add("P5: the model gave no such answer", f"{robot.name}: {row}")

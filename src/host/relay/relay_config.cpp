@@ -77,6 +77,7 @@ RelayConfig read_relay_config(config::Table root) {
 
   config.keyring_file = root.path("keyring");
   config.keyring = read_keyring(root);
+  if (!root.has("relays")) options.relays = config.keyring.site.relays;
   read_order_keys(root, config);
   return config;
 }

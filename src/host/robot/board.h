@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "host/robot/motor_loop.h"
+#include "host/robot/motors/motor_loop.h"
 #include "log/record.pb.h"
 
 namespace leash::host {

@@ -5,8 +5,8 @@
 #include <stdexcept>
 #include <utility>
 
-#include "host/robot/real_time.h"
-#include "host/robot/refused_priority.h"
+#include "host/robot/threads/real_time.h"
+#include "host/robot/threads/refused_priority.h"
 #include "host/robot/wifi.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/outlets.h"
@@ -47,7 +47,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       orders_(config.log_folder / "orders"),
       host_(loop, network_, *disk_, base_, with_hooks(config), voice.warn),
-      custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn),
+      custodian_(disk_, host_.boot(), config.custody, membership_.key, voice.warn),
       fleet_(config.vda5050, *this, voice) {
   const bool keeps_frames = config.options.past_frames.count > 0;
   const auto add_filter = [&](const std::string& camera, bool counts) {

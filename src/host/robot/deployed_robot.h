@@ -17,8 +17,8 @@
 #include "host/console.h"
 #include "host/order_file.h"
 #include "host/outlet.h"
-#include "host/robot/checked_base.h"
 #include "host/robot/fleet_link.h"
+#include "host/robot/motors/checked_base.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
 #include "io/net/secure_network.h"
@@ -127,7 +127,7 @@ class DeployedRobot {
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
   log::Hindrance::Reason told_halt_ = log::Hindrance::NONE;
-  std::unique_ptr<io::Disk> disk_;
+  std::shared_ptr<io::Disk> disk_;
   std::unique_ptr<io::Socket> socket_;
   io::SecureNetwork network_;
   Restraints restraints_;

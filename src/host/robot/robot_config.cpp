@@ -10,7 +10,7 @@
 #include "base/quotes.h"
 #include "config/limits.h"
 #include "io/net/address.h"
-#include "wire/sessions.h"
+#include "wire/routes/sessions.h"
 
 namespace leash::host {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "config/document.h"
 #include "host/common_config.h"
-#include "host/robot/following_check.h"
-#include "host/robot/restraints.h"
+#include "host/robot/motors/following_check.h"
+#include "host/robot/motors/restraints.h"
 #include "host/robot/robot_host.h"
 #include "retention/custodian.h"
 #include "vda5050/settings.h"

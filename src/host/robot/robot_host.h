@@ -6,7 +6,7 @@
 
 #include "host/outlet.h"
 #include "host/robot/control.h"
-#include "host/robot/tick_thread.h"
+#include "host/robot/motors/tick_thread.h"
 #include "io/disk/disk.h"
 #include "io/loop.h"
 

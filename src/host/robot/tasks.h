@@ -13,7 +13,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::host {
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "robot/pilot.h"
+#include "robot/pilot/pilot.h"
 
 namespace leash::host {
 

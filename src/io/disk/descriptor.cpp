@@ -3,17 +3,27 @@
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <list>
 #include <mutex>
-#include <set>
+#include <optional>
 
 namespace leash::io {
 namespace {
 
+using Inode = std::optional<std::pair<dev_t, ino_t>>;
+
+Inode inode_of(int number) {
+  struct stat status {};
+  return ::fstat(number, &status) == 0 ? Inode({status.st_dev, status.st_ino}) : std::nullopt;
+}
+
 struct KeptDescriptors {
   std::mutex mutex;
-  std::set<int> numbers;
+  std::list<std::pair<int, Inode>> all;
+  std::uint64_t forks = 0;
 };
 
 // Never destroyed, since a robot may outlive the statics.
@@ -22,12 +32,18 @@ KeptDescriptors& kept_descriptors() {
     // The numbers stay in use, so that a child that closes one closes nothing else.
     const auto in_child = [] {
       const int nothing = ::open("/", O_PATH | O_CLOEXEC);
-      for (const int number : kept_descriptors().numbers) ::dup3(nothing, number, O_CLOEXEC);
+      for (const auto& [number, inode] : kept_descriptors().all) {
+        if (inode && inode == inode_of(number)) ::dup3(nothing, number, O_CLOEXEC);
+      }
       ::close(nothing);
       kept_descriptors().mutex.unlock();
     };
-    pthread_atfork([] { kept_descriptors().mutex.lock(); },
-                   [] { kept_descriptors().mutex.unlock(); }, in_child);
+    const auto before = [] {
+      kept_descriptors().mutex.lock();
+      ++kept_descriptors().forks;
+    };
+    pthread_atfork(
+        before, [] { kept_descriptors().mutex.unlock(); }, in_child);
     return *new KeptDescriptors;
   }();
   return kept;
@@ -45,6 +61,22 @@ tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::pat
                         : "");
 }
 
+std::shared_ptr<const void> keep_from_children(int number) {
+  KeptDescriptors& kept = kept_descriptors();
+  const Inode inode = inode_of(number);
+  const std::lock_guard lock(kept.mutex);
+  const auto place = kept.all.emplace(kept.all.end(), number, inode);
+  return {&*place, [&kept, place](const void*) {
+            const std::lock_guard again(kept.mutex);
+            kept.all.erase(place);
+          }};
+}
+
+std::uint64_t count_forks() {
+  const std::lock_guard lock(kept_descriptors().mutex);
+  return kept_descriptors().forks;
+}
+
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
   std::swap(number_, other.number_);
   std::swap(kept_, other.kept_);
@@ -52,20 +84,13 @@ Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
 }
 
 Descriptor::~Descriptor() {
-  if (kept_) {
-    // A child that has yet to run still has its copy.
-    ::flock(number_, LOCK_UN);
-    const std::lock_guard lock(kept_descriptors().mutex);
-    kept_descriptors().numbers.erase(number_);
-  }
+  // A child that has yet to run still has its copy.
+  if (kept_) ::flock(number_, LOCK_UN);
+  kept_.reset();
   if (is_open()) ::close(number_);
 }
 
-void Descriptor::keep_from_children() {
-  const std::lock_guard lock(kept_descriptors().mutex);
-  kept_descriptors().numbers.insert(number_);
-  kept_ = true;
-}
+void Descriptor::keep_from_children() { kept_ = io::keep_from_children(number_); }
 
 bool Descriptor::write(std::string_view& bytes) const {
   while (!bytes.empty()) {

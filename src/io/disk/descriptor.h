@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -18,6 +19,12 @@ namespace leash::io {
 tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
                              std::error_code why = {errno, std::generic_category()});
 
+// While the result lives, no forked child has that file or socket open. Whoever opened it may close
+// it at any time, and another use of its number is then left alone.
+[[nodiscard]] std::shared_ptr<const void> keep_from_children(int number);
+// It grows with each fork of this process.
+std::uint64_t count_forks();
+
 // A call that fails leaves the cause in errno.
 class Descriptor {
  public:
@@ -25,7 +32,7 @@ class Descriptor {
   Descriptor(const std::filesystem::path& path, int flags, mode_t mode = 0640)
       : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {}
   Descriptor(Descriptor&& other) noexcept
-      : number_(std::exchange(other.number_, -1)), kept_(std::exchange(other.kept_, false)) {}
+      : number_(std::exchange(other.number_, -1)), kept_(std::move(other.kept_)) {}
   Descriptor& operator=(Descriptor&& other) noexcept;
   ~Descriptor();
 
@@ -43,7 +50,7 @@ class Descriptor {
 
  private:
   int number_;
-  bool kept_ = false;
+  std::shared_ptr<const void> kept_;
 };
 
 // Syncing a file does not sync its name, which belongs to the folder.

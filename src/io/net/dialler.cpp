@@ -6,9 +6,6 @@
 namespace leash::io {
 namespace {
 
-// How long an attempt waits for each reply. It doubles once each address has been tried.
-constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostPatience = 1s;
 constexpr int kSilencesForAPort = 3;
 constexpr int kSilencesToReport = 8;
 constexpr int kRefusalsToReport = 5;
@@ -52,8 +49,8 @@ void Dialler::try_again(LinkId link) {
   if (addresses.empty()) return dial.retry.set(endpoint_.now() + kLeastPatience);
   std::sort(addresses.begin(), addresses.end());  // A name server may give a new order each time.
   const std::size_t turn = dial.attempts++ % addresses.size();
-  if (turn == 0) dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
-  dial.retry.set(endpoint_.now() + dial.patience);
+  if (turn == 0) dial.patience.lengthen();
+  dial.retry.set(endpoint_.now() + dial.patience.wait());
   Address& address = addresses[turn];
   address.outlet = choose_outlet(dial);
   if (!take_address(address, link)) return;
@@ -95,7 +92,7 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   }
   if (answer.empty() || kind == PacketKind::kWelcome) return {};
   dial.awaited = kind == PacketKind::kCookie ? PacketKind::kGreeting : PacketKind::kWelcome;
-  dial.retry.set(endpoint_.now() + dial.patience);
+  dial.retry.set(endpoint_.now() + dial.patience.wait());
   dial.slowest_reply = std::max(dial.slowest_reply, endpoint_.now() - dial.sent);
   dial.sent = endpoint_.now();
   endpoint_.send(from.expedited_if(dial.expedited), answer);

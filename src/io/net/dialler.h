@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/backoff.h"
 #include "io/net/session.h"
 
 namespace leash::io {
@@ -25,6 +26,8 @@ class Dialler {
                                                      std::string_view reply);
 
  private:
+  static constexpr Duration kLeastPatience = 150ms;
+
   struct Dial {
     Dial(Loop& loop, std::string to, std::function<void()> on_retry)
         : target(std::move(to)), retry(loop, std::move(on_retry)) {}
@@ -35,7 +38,8 @@ class Dialler {
     std::string way;  // The target, and the interface if it has a name.
     std::shared_ptr<const Outlet> outlet;
     Timer retry;
-    Duration patience{};
+    // How long an attempt waits for each reply. It doubles once each address has been tried.
+    Backoff patience{kLeastPatience, 1s};
     std::size_t attempts = 0;
     bool expedited = false;  // This attempt.
     std::optional<Address> address;

@@ -60,6 +60,10 @@ bool ListExchange::is_cleared(const Party& party) const {
          (party.offered == party.cleared || endpoint_.heard.has_taken(*party.offered));
 }
 
+bool ListExchange::may_hear_operators() const {
+  return informed_ || endpoint_.now() >= started_ + kPatienceForAList;
+}
+
 const WithdrawalList& ListExchange::own_list(const Session& session) {
   return endpoint_.relay_keys() != nullptr ? endpoint_.heard.latest() : carried(session.site).list;
 }

@@ -44,6 +44,9 @@ class ListExchange {
   Outcome take(Party& party, const Session& session, std::string_view datagram);
   // As wire::Network::is_cleared().
   [[nodiscard]] bool is_cleared(const Party& party) const;
+  // An order that a restored relay took from a revoked key would spread, and stand. So a relay that
+  // has just started awaits a server's list, but not for long: a fleet with no servers can be held.
+  [[nodiscard]] bool may_hear_operators() const;
 
  private:
   // The latest list that a server has been given by one site, which has no say over another's.
@@ -59,6 +62,7 @@ class ListExchange {
   Outcome take_as_relay(Party& party, const Session& session, std::string_view datagram);
 
   Endpoint& endpoint_;
+  const Instant started_ = endpoint_.now();
   std::map<std::string, Carried> carried_;
   std::filesystem::path key_file_;  // Empty: no notes are kept.
   Warn warn_;

@@ -9,19 +9,19 @@
 namespace leash::io {
 namespace {
 
-// No datagram of a node begins so: see wire/datagram.h.
+// No datagram of a node begins so: see wire/transport/datagram.h.
 constexpr std::string_view kListTag = "\xff\xff\xff\xff\xff\xfflist";
 constexpr std::size_t kListPieceBytes = 1024;
-// Offers come quickly at first, since a relay may have just been restored.
-constexpr Duration kFirstOfferGap = 50ms;
-constexpr Duration kOfferPeriod = 1s;
+// Once both ends know that they have the same list. This saves a large relay a twelfth of its
+// messages.
+constexpr Duration kAgreedOffersPutOff = 15s;
 
 std::string tagged(const ListPiece& piece) {
   return std::string(kListTag) + piece.SerializeAsString();
 }
 
-std::string piece_of(const WithdrawalList& list, std::size_t offset, std::size_t bytes,
-                     bool more = false) {
+ListPiece piece_of(const WithdrawalList& list, std::size_t offset, std::size_t bytes,
+                   bool more = false) {
   ListPiece piece;
   piece.set_more(more);
   piece.set_id(list.id);
@@ -29,22 +29,25 @@ std::string piece_of(const WithdrawalList& list, std::size_t offset, std::size_t
   piece.set_size(list.sealed.size());
   piece.set_offset(offset);
   piece.set_bytes(list.sealed.substr(offset, bytes));
-  return tagged(piece);
+  return piece;
 }
 
 }  // namespace
 
 bool ListTransfer::is_its(std::string_view datagram) { return datagram.starts_with(kListTag); }
 
-std::string ListTransfer::knock() { return piece_of({.sealed = "?"}, 0, 0); }
+std::string ListTransfer::knock() { return tagged(piece_of({.sealed = "?"}, 0, 0)); }
 
 std::string ListTransfer::offer(Instant now, const WithdrawalList& own) {
-  if (std::exchange(own_id_, own.id) != own.id) offer_gap_ = 0s;
-  const bool first = offer_gap_ == 0s;
-  if (!first && now < next_offer_) return {};
-  offer_gap_ = std::clamp(2 * offer_gap_, kFirstOfferGap, kOfferPeriod);
-  next_offer_ = now + offer_gap_;
-  return piece_of(own, 0, first ? kListPieceBytes : 0);
+  if (std::exchange(own_id_, own.id) != own.id) offer_gap_.clear();
+  const bool first = offer_gap_.is_clear();
+  const bool agreed = coming_id_ == own.id && !own.sealed.empty();
+  const bool settled = agreed && peer_agreed_ && offer_gap_.is_longest();
+  if (!first && now < next_offer_ + (settled ? kAgreedOffersPutOff : 0s)) return {};
+  next_offer_ = now + offer_gap_.lengthen();
+  ListPiece piece = piece_of(own, 0, first ? kListPieceBytes : 0);
+  piece.set_agreed(agreed);
+  return tagged(piece);
 }
 
 ListTransfer::Outcome ListTransfer::take(std::string_view datagram, const WithdrawalList& own,
@@ -58,10 +61,12 @@ ListTransfer::Outcome ListTransfer::take(std::string_view datagram, const Withdr
         std::min(piece.offset() + pieces_at_once * kListPieceBytes, own.sealed.size());
     Outcome outcome;
     for (std::size_t at = piece.offset(); at < end; at += kListPieceBytes) {
-      outcome.replies.push_back(piece_of(own, at, kListPieceBytes, at + kListPieceBytes < end));
+      outcome.replies.push_back(
+          tagged(piece_of(own, at, kListPieceBytes, at + kListPieceBytes < end)));
     }
     return outcome;
   }
+  peer_agreed_ = piece.agreed();
   // A list is shorter than its keyring.
   const bool wants = piece.size() <= config::kMaxFileBytes && wanted(piece.id(), piece.rank());
   if (std::exchange(coming_id_, piece.id()) != piece.id() || !wants) std::string().swap(coming_);

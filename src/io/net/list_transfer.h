@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/backoff.h"
 #include "keys/withdrawals.h"
 
 namespace leash::io {
@@ -37,9 +38,11 @@ class ListTransfer {
 
  private:
   Instant next_offer_ = Instant::min();
-  Duration offer_gap_{};
+  // Offers come quickly at first, since a relay may have just been restored.
+  Backoff offer_gap_{50ms, 1s};
   std::uint64_t own_id_ = 0;
   std::uint64_t coming_id_ = 0;
+  bool peer_agreed_ = false;
   std::string coming_;
 };
 

@@ -7,30 +7,24 @@
 namespace leash::io {
 
 struct Lookup::State {
-  Callback callback;
   std::mutex mutex;
-  Loop* loop = nullptr;  // Null once the answer is not wanted. Only the loop's thread writes it.
+  Callback callback;  // Empty once the answer is not wanted.
 };
 
 // getaddrinfo() cannot be interrupted. With a thread for each call, a silent name server holds up
 // neither other names nor the process's exit.
-Lookup::Lookup(Loop& loop, std::string address, Callback callback)
-    : state_(std::make_shared<State>()) {
+Lookup::Lookup(std::string target, Callback callback) : state_(std::make_shared<State>()) {
   state_->callback = std::move(callback);
-  state_->loop = &loop;
-  std::thread([state = state_, address = std::move(address)] {
-    Result<std::vector<Address>> found = resolve_addresses(address);
+  std::thread([state = state_, target = std::move(target)] {
+    const Answer answer = resolve_addresses(target);
     const std::lock_guard lock(state->mutex);
-    if (state->loop == nullptr) return;
-    state->loop->post([state, found = std::move(found)] {
-      if (state->loop != nullptr) state->callback(found);
-    });
+    if (state->callback) state->callback(answer);
   }).detach();
 }
 
 Lookup::~Lookup() {
   const std::lock_guard lock(state_->mutex);
-  state_->loop = nullptr;
+  state_->callback = nullptr;
 }
 
 }  // namespace leash::io

@@ -1,21 +1,24 @@
-// Looks a host's name up without holding up the loop.
+// Looks a host's name up in the background. Names, in names.h, also remembers the answers.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
-#include "io/loop.h"
 #include "io/net/address.h"
 
 namespace leash::io {
 
-// Calls back once, on the loop, unless it is destroyed first. It must not outlive its loop.
+// Calls back once, on a thread of its own, unless it is destroyed first. The destructor waits for a
+// callback that has begun, so the callback should only hand the answer over.
 class Lookup {
  public:
-  using Callback = std::function<void(Result<std::vector<Address>>)>;
+  using Answer = Result<std::vector<Address>>;
+  using Callback = std::function<void(const Answer&)>;
 
-  Lookup(Loop& loop, std::string address, Callback callback);
+  // Takes "host:port".
+  Lookup(std::string target, Callback callback);
   Lookup(const Lookup&) = delete;
   Lookup& operator=(const Lookup&) = delete;
   ~Lookup();

@@ -4,7 +4,9 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
-#include <thread>
+#include <vector>
+
+#include "io/net/lookup.h"
 
 namespace leash::io {
 namespace {
@@ -21,11 +23,11 @@ struct Names::State {
     Instant began;  // Of the last look-up.
     bool looking = false;
     bool tried = false;
+    std::unique_ptr<Lookup> lookup;  // Last, since its callback writes the rest.
   };
 
-  void take(const std::string& target, const Result<std::vector<Address>>& answer) {
+  void take(Name& name, const Lookup::Answer& answer) {
     const std::lock_guard lock(mutex);
-    Name& name = names.at(target);
     name.looking = false;
     name.tried = true;
     name.found.trouble = answer ? "" : answer.error().message;
@@ -39,13 +41,20 @@ struct Names::State {
   std::map<std::string, Name> names;
 };
 
-Names::Names(const Clock& clock) : clock_(clock), state_(std::make_shared<State>()) {}
+Names::Names(const Clock& clock) : clock_(clock), state_(std::make_unique<State>()) {}
+Names::~Names() = default;
 
 Names::Found Names::find(const std::string& target, Duration max_age) {
   if (const Result<Address> numeric = parse_address(target)) return {{*numeric}};
   const Instant now = clock_.now();
+  // These end after the lock does, since a Lookup's end waits for its callback, which takes the
+  // lock.
+  std::vector<std::unique_ptr<Lookup>> answered;
   const std::lock_guard lock(state_->mutex);
   if (state_->names.size() >= kMaxNames && !state_->names.contains(target)) {
+    for (auto& [_, other] : state_->names) {
+      if (!other.looking) answered.push_back(std::move(other.lookup));
+    }
     std::erase_if(state_->names, [](const auto& entry) { return !entry.second.looking; });
   }
   State::Name& name = state_->names[target];
@@ -53,11 +62,10 @@ Names::Found Names::find(const std::string& target, Duration max_age) {
   if (!name.looking && (!name.tried || now - name.began >= max_age)) {
     name.looking = true;
     name.began = now;
-    // getaddrinfo() cannot be interrupted. With a thread for each call, a silent name server holds
-    // up neither other names nor the process's exit.
-    std::thread([state = state_, target] {
-      state->take(target, resolve_addresses(target));
-    }).detach();
+    answered.push_back(std::move(name.lookup));
+    name.lookup = std::make_unique<Lookup>(
+        target,
+        [&state = *state_, &name](const Lookup::Answer& answer) { state.take(name, answer); });
   }
   Found found = name.found;
   if (name.looking && now - name.began > kSlowLookup) {

@@ -21,6 +21,7 @@ class Names {
   };
 
   explicit Names(const Clock& clock);
+  ~Names();
 
   // Takes "host:port", and never waits. Starts a look-up unless one is under way, or the last began
   // within `max_age`. One that failed is repeated within a few seconds anyway.
@@ -31,7 +32,7 @@ class Names {
  private:
   struct State;
   const Clock& clock_;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace leash::io

@@ -7,7 +7,7 @@
 
 #include "io/net/dtls.h"
 #include "wire/network.h"
-#include "wire/sessions.h"
+#include "wire/routes/sessions.h"
 
 namespace leash::io {
 

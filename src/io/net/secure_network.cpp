@@ -17,8 +17,8 @@
 #include "io/net/list_exchange.h"
 #include "io/net/queued_packets.h"
 #include "keys/heard_keys.h"
-#include "wire/bundles.h"
-#include "wire/resequencer.h"
+#include "wire/routes/bundles.h"
+#include "wire/routes/resequencer.h"
 
 namespace leash::io {
 namespace {
@@ -323,6 +323,7 @@ class SecureNetwork::Links final : public wire::Sessions {
 
   // A session's first datagram has come. False if it is to be dropped.
   bool take_into_use(Link& link, std::string_view datagram) {
+    if (link.peer.role == wire::Role::kOperator && !lists_.may_hear_operators()) return false;
     if (wire::Bundles::asks_to_join(datagram)) {
       Link* const whole = namesake_of(link);
       link.up = whole != nullptr && bundles_.join(link.id, whole->id, datagram);

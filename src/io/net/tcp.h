@@ -7,8 +7,8 @@
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "guard/units.h"
 #include "io/net/socket_address.h"
+#include "units/units.h"
 
 namespace leash::io {
 

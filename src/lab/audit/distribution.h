@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::audit {
 

@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "lab/audit/promises/verdict.h"
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
-#include "lab/audit/verdict.h"
 
 namespace leash::audit {
 

@@ -18,8 +18,8 @@ namespace {
 
 using records::Source;
 
-enum Table : std::uint8_t { kMotors, kLog, kFrames, kAnswers, kPlans, kFaults, kTimer };
-constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kTables = {{
+enum Table : std::uint8_t { kMotors, kLog, kFrames, kAnswers, kPlans, kFaults, kTimer, kWheels };
+constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kTables = {{
     {"motors.csv", "robot,boot,tick,t_us,run_us,v,w,source,frame,trip,to_goal_m\n"},
     {"log.csv", "robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n"},
     {"frames.csv", "robot,boot,frame,t_us\n"},
@@ -27,6 +27,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kTables =
     {"plans.csv", "relay,robot,boot,epoch,frame\n"},
     {"faults.csv", "run_us,fault,kind,node,undone\n"},
     {"timer.csv", "host,run_us,late_us\n"},
+    {"wheels.csv", "robot,t_us,run_us,v,w\n"},
 }};
 using Rows = std::array<std::string, kTables.size()>;
 
@@ -64,7 +65,9 @@ std::string steps_of(const records::Answer& answer) {
   return text + ']';
 }
 
-void add_witnessed(const std::string& robot, const records::RobotRecords& records, Rows& rows) {
+void add_witnessed(const lab::Scenario& scenario, lab::NodeIndex node,
+                   const records::RobotRecords& records, Rows& rows) {
+  const std::string robot = csv_text(scenario.nodes[node].name);
   const auto add_motor = [&](const records::Motor& row) {
     if (row.discarded) return;
     const bool has_tick = row.source != Source::kWatchdog && !row.between_ticks;
@@ -74,6 +77,10 @@ void add_witnessed(const std::string& robot, const records::RobotRecords& record
             csv_micro(row.velocity.linear_um_s), csv_micro(row.velocity.angular_urad_s),
             name_of(row.source), cell_if(names_plan, fmt::underlying(row.frame)),
             cell_if(row.trip != 0, row.trip), cell_if(row.trip != 0, csv_micro(row.to_goal_um)));
+    if (!scenario.robot_group(node).base.takes_commands_later()) return;
+    add_row(rows[kWheels], robot,
+            scenario.nodes[node].clock.read(row.at).time_since_epoch().count(), row.at.count(),
+            csv_micro(row.base_before.linear_um_s), csv_micro(row.base_before.angular_urad_s));
   };
   records.for_each_command(add_motor);
   for (const records::Frame& frame : records.frames) {
@@ -148,7 +155,8 @@ Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
     std::vector<Rows> batch(std::min(kRobotsAtOnce, robots - first));
     const auto add_robot = [&](std::size_t i) -> Result<> {
       const std::string& robot = run.scenario().nodes[first + i].name;
-      add_witnessed(csv_text(robot), TRY(run.reader().read(robot)), batch[i]);
+      add_witnessed(run.scenario(), static_cast<lab::NodeIndex>(first + i),
+                    TRY(run.reader().read(robot)), batch[i]);
       add_logged(csv_text(robot), TRY(read_log(run.log_folders(robot))), batch[i]);
       return {};
     };

@@ -11,8 +11,8 @@
 
 #include "guard/limits.h"
 #include "lab/audit/distribution.h"
-#include "lab/audit/media_use.h"
-#include "lab/audit/verdict.h"
+#include "lab/audit/figures/media_use.h"
+#include "lab/audit/promises/verdict.h"
 
 namespace leash::audit {
 

@@ -4,7 +4,7 @@
 
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
-#include "log/replay.h"
+#include "log/read/replay.h"
 
 namespace leash::audit {
 namespace {

@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "base/result.h"
-#include "guard/units.h"
-#include "lab/audit/steps.h"
+#include "lab/audit/promises/steps.h"
 #include "lab/records/records.h"
-#include "log/course.h"
+#include "log/read/course.h"
+#include "units/units.h"
 
 namespace leash::audit {
 

@@ -1,4 +1,4 @@
-#include "lab/capacity/latencies.h"
+#include "lab/capacity/latencies/latencies.h"
 
 #include <algorithm>
 #include <cmath>

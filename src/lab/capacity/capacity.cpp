@@ -14,7 +14,7 @@
 #include "base/try.h"
 #include "config/suggest.h"
 #include "lab/audit/audit.h"
-#include "lab/capacity/latencies.h"
+#include "lab/capacity/latencies/latencies.h"
 #include "lab/capacity/sizing.h"
 #include "lab/capacity/variant.h"
 #include "lab/records/folder.h"

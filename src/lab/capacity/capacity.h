@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "lab/capacity/latencies.h"
+#include "lab/capacity/latencies/latencies.h"
 #include "lab/capacity/sizing.h"
 #include "lab/scenario/scenario.h"
 

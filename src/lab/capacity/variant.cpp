@@ -146,6 +146,7 @@ Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kin
   for (toml::table* keys : tables_in(root, "robots")) {
     keys->insert_or_assign("base", kind);
     if (kind != "keeper") keys->erase("base_link_ms");
+    if (kind != "stamped") keys->erase("base_limiter");
     const Duration stated = std::max(group->base.timeout, group->limits.base.timeout);
     const Duration timeout = stated > 0ms ? stated : kUsualTimeout;
     table_in(*keys, "limits")

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "lab/capacity/latencies.h"
+#include "lab/capacity/latencies/latencies.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::capacity {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::records {
 

@@ -212,24 +212,31 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
 }
 
 std::string to_text(const std::vector<audit::Report>& reports) {
+  const bool several = reports.size() > 1;
+  const auto cell = [&](const std::string& text) {
+    return fmt::format(" {:>{}}", text, several ? 11 : 15);
+  };
+  const auto title = [&](const audit::Report& report) {
+    return fmt::format("Run {}", &report - reports.data() + 1);
+  };
+  std::string titles(44, ' ');
   std::vector<std::string> rows;
   for (const audit::Report& report : reports) {
+    titles += cell(title(report));
     std::size_t row = 0;
     for (const Line& line : table_of(report)) {
       if (row == rows.size()) {
         rows.push_back(
             fmt::format(fmt::runtime(line.heading ? "\n{:<44}" : "   {:<41}"), line.label));
       }
-      rows[row++] += fmt::format("{:>16}", line.value);
+      rows[row++] += cell(line.value);
     }
   }
-  std::string text;
+  std::string text = several ? titles : "";
   for (const std::string& row : rows) text += row + '\n';
   for (const audit::Report& report : reports) {
     text += '\n';
-    if (reports.size() > 1) {
-      text += fmt::format("At {:g} ms: ", audit::to_ms(report.limits.expire_after));
-    }
+    if (several) text += title(report) + ": ";
     text += headline_of(report) + '\n';
     for (const std::string& remark : remarks_on(report)) text += wrapped(remark);
   }

@@ -14,7 +14,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/spells.h"
+#include "lab/audit/figures/spells.h"
 #include "lab/records/folder.h"
 #include "lab/sim/simulate.h"
 

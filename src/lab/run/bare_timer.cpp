@@ -3,11 +3,11 @@
 #include <list>
 
 #include "base/try.h"
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 #include "lab/run/cast.h"
-#include "lab/run/processor_timer.h"
-#include "lab/run/processors.h"
-#include "lab/run/signals.h"
+#include "lab/run/process/processor_timer.h"
+#include "lab/run/process/processors.h"
+#include "lab/run/process/signals.h"
 
 namespace leash::lab {
 

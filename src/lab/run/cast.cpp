@@ -8,12 +8,12 @@
 #include "host/robot/robot_host.h"
 #include "host/server/server_host.h"
 #include "io/disk/posix_disk.h"
-#include "lab/run/rig.h"
+#include "lab/run/hardware/rig.h"
 #include "lab/serving/adapted_model.h"
 #include "lab/world/dispatch.h"
 #include "lab/world/fake_model.h"
 #include "lab/world/recorded_model.h"
-#include "ops/endpoints.h"
+#include "ops/node/endpoints.h"
 #include "ops/watch.h"
 
 namespace leash::lab {

@@ -6,9 +6,9 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "host/signals_blocked.h"
-#include "lab/run/processors.h"
+#include "lab/run/process/processors.h"
+#include "lab/run/process/signals.h"
 #include "lab/run/run.h"
-#include "lab/run/signals.h"
 #include "lab/run/supervisor.h"
 
 namespace leash::lab {

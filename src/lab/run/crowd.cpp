@@ -11,9 +11,9 @@
 
 #include "base/try.h"
 #include "host/entropy.h"
-#include "host/robot/real_time.h"
+#include "host/robot/threads/real_time.h"
 #include "io/net/secure_network.h"
-#include "lab/run/rig.h"
+#include "lab/run/hardware/rig.h"
 #include "lab/world/spilling_disk.h"
 
 namespace leash::lab {

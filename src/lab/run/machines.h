@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "io/net/address.h"
 #include "keys/keys.h"
-#include "lab/run/clocks.h"
+#include "lab/run/hardware/clocks.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {

@@ -13,7 +13,7 @@
 #include "lab/records/folder.h"
 #include "lab/run/crowd.h"
 #include "lab/run/machines.h"
-#include "lab/run/processors.h"
+#include "lab/run/process/processors.h"
 
 namespace leash::lab {
 namespace {

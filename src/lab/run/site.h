@@ -12,11 +12,11 @@
 #include "io/disk/descriptor.h"
 #include "io/net/address.h"
 #include "keys/keys.h"
-#include "lab/run/bay.h"
-#include "lab/run/carriers.h"
-#include "lab/run/clocks.h"
-#include "lab/run/faulty_disk.h"
-#include "lab/run/shaped_socket.h"
+#include "lab/run/hardware/bay.h"
+#include "lab/run/hardware/carriers.h"
+#include "lab/run/hardware/clocks.h"
+#include "lab/run/hardware/faulty_disk.h"
+#include "lab/run/hardware/shaped_socket.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {

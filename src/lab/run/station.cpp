@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "keys/region.h"
-#include "lab/run/signals.h"
+#include "lab/run/process/signals.h"
 
 namespace leash::lab {
 

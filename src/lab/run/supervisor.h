@@ -9,7 +9,7 @@
 
 #include "lab/records/writer.h"
 #include "lab/run/cast.h"
-#include "lab/run/child.h"
+#include "lab/run/process/child.h"
 #include "lab/run/relay_counts.h"
 
 namespace leash::lab {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::lab {
 
@@ -23,6 +23,7 @@ struct BaseSpec {
 
   Kind kind = Kind::kDeadlines;
   Duration timeout{};
+  bool has_limiter = false;    // At each look, a stamped base changes a speed by its brake at most.
   Duration link{};             // Each way, to a keeper.
   std::int32_t drift_ppm = 0;  // The most that a keeper's clock, and its board's, may drift.
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::lab {
 

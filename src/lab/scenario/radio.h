@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "guard/units.h"
-#include "wire/sessions.h"
+#include "units/units.h"
+#include "wire/routes/sessions.h"
 
 namespace leash::lab {
 

@@ -20,6 +20,12 @@ void read_base(config::Table& table, RobotGroup& group) {
   } else if (table.has("base_link_ms")) {
     table.refuse("base_link_ms", "has no effect without base = \"keeper\"; set that, or remove it");
   }
+  if (base.kind == Kind::kStamped) {
+    base.has_limiter = table.boolean("base_limiter", false);
+  } else if (table.has("base_limiter")) {
+    table.refuse("base_limiter",
+                 "has no effect without base = \"stamped\"; set that, or remove it");
+  }
   if (base.kind != Kind::kTimeout && base.kind != Kind::kStamped) return;
 
   base.timeout = limits.base.timeout;

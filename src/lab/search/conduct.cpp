@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/time.h"
-#include "lab/audit/motion.h"
-#include "lab/audit/stop.h"
+#include "lab/audit/promises/motion.h"
+#include "lab/audit/promises/stop.h"
 #include "lab/search/verdict.h"
 
 namespace leash::search {
@@ -20,6 +20,9 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
   std::map<std::pair<BootId, FrameNumber>, Duration> reached_model;
   for (const records::Work& work : records.work)
     reached_model.try_emplace({work.boot, work.frame}, work.at);
+  std::map<std::pair<BootId, FrameNumber>, std::optional<Instant>> captured;
+  for (const records::Frame& frame : records.frames)
+    captured[{frame.boot, frame.frame}] = frame.captured;
 
   auto fault = host.faults.begin();
   auto trip = records.trips.begin();
@@ -43,7 +46,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
       presses += fault->undone ? -1 : 1;
     }
     origin = std::min(row.boot == last.boot ? origin : kNever, row.sent - row.tick * kTickPeriod);
-    const Instant lapses = last.valid_until - scenario.robot_group(node).limits.base.lag;
+    const Instant lapses = audit::deadline_of(limits, last, captured[{last.boot, last.frame}]);
     const Duration time =
         audit::time_for_step(last, lapses, row, origin + row.tick * kTickPeriod, true);
     const bool eases =

@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
-#include "log/reader.h"
+#include "log/read/reader.h"
 
 namespace leash::search {
 namespace {
@@ -48,7 +48,7 @@ struct Told {
 struct Logged {
   BootId boot{};
   Duration from{};
-  Tick after = 0;  // It began after this tick's command.
+  Tick after = 0;  // It began during this tick.
   Tick until = 0;  // The log shows that it lasted to this tick. A crash may have lost its end.
   std::map<std::string, log::Orders::Order> by_giver;
 };
@@ -125,8 +125,11 @@ class OrderJudge {
       const log::Orders::Order* found = nullptr;
       const Tick tick = row.tick - before / kTickPeriod;
       for (const Logged& spell : spells) {
-        if (spell.boot != row.boot || spell.after >= tick) continue;
+        if (spell.boot != row.boot || spell.after > tick) continue;
         const auto order = spell.by_giver.find(told.giver);
+        // A record of this very tick may have come before its command, or after it.
+        const bool lifts = order == spell.by_giver.end() && row.at >= told.lifting;
+        if (spell.after == tick && !lifts) continue;
         const bool may_be_lifted = tick > spell.until && row.at >= told.lifting;
         found = order == spell.by_giver.end() || may_be_lifted ? nullptr : &order->second;
       }

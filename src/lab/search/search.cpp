@@ -10,7 +10,7 @@
 #include "base/try.h"
 #include "lab/records/folder.h"
 #include "lab/records/scratch.h"
-#include "lab/run/child.h"
+#include "lab/run/process/child.h"
 
 namespace leash::search {
 namespace {

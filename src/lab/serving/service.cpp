@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/serving/service.h"
-#include "models/kserve_format.h"
-#include "models/openpi_format.h"
+#include "models/formats/kserve_format.h"
+#include "models/formats/openpi_format.h"
 
 namespace leash::lab {
 namespace {

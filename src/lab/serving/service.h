@@ -5,11 +5,11 @@
 #include <stop_token>
 #include <string>
 
-#include "guard/units.h"
 #include "lab/serving/listener.h"
 #include "models/tensor.h"
 #include "models/url.h"
 #include "server/model.h"
+#include "units/units.h"
 
 namespace leash::lab {
 

@@ -1,7 +1,7 @@
 #include "lab/sim/build_name.h"
 
-#include "wire/datagram.h"
 #include "wire/messages.pb.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::sim {
 

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "base/random.h"
-#include "wire/datagram.h"
 #include "wire/messages.pb.h"
 #include "wire/network.h"
+#include "wire/transport/datagram.h"
 
 namespace leash::sim {
 

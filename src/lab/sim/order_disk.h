@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
-#include "guard/units.h"
+#include "units/units.h"
 #include "wire/orders.pb.h"
 
 namespace leash::sim {

@@ -18,9 +18,9 @@
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
 #include "lab/sim/processor.h"
-#include "wire/bundles.h"
 #include "wire/network.h"
-#include "wire/resequencer.h"
+#include "wire/routes/bundles.h"
+#include "wire/routes/resequencer.h"
 
 namespace leash::sim {
 

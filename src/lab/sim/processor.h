@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::sim {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "host/robot/control.h"
-#include "host/robot/motor_loop.h"
+#include "host/robot/motors/motor_loop.h"
 #include "lab/media/odometer.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/restrainers.h"

@@ -78,7 +78,7 @@ Body::Body(const Scenario& scenario, NodeIndex robot)
 void Body::advance(Duration now, Witness& witness) {
   for (;;) {
     const Duration report = firmware_ ? firmware_->next_report() : Duration::max();
-    const Duration next = std::min({next_event(), next_arrival(), report});
+    const Duration next = std::min({next_event(), next_arrival(), next_limit_at_, report});
     if (next > now) break;
     move_to(next);
     if (next == next_watchdog_at_) {
@@ -87,6 +87,8 @@ void Body::advance(Duration now, Witness& witness) {
       begin_trip(witness);
     } else if (next == next_arrival()) {
       take(on_their_way_[arrived_++ % on_their_way_.size()].written, witness);
+    } else if (next == next_limit_at_) {
+      step_limiter();
     } else {
       firmware_->report();
     }
@@ -96,8 +98,10 @@ void Body::advance(Duration now, Witness& witness) {
 
 void Body::write(Duration now, const Written& written, Witness& witness) {
   advance(now, witness);
+  // A limiter has taken the step of a look that falls just now.
+  const Instant soonest = clock_.read(now_) + (base_.has_limiter ? 1us : 0us);
   const Duration arrives = base_.kind == BaseSpec::Kind::kStamped
-                               ? std::max(now_, clock_.reaches(next_look(clock_.read(now_))))
+                               ? std::max(now_, clock_.reaches(next_look(soonest)))
                                : now_ + base_.link;
   if (written_ - arrived_ == on_their_way_.size()) return;
   on_their_way_[written_++ % on_their_way_.size()] = {arrives, written};
@@ -123,6 +127,7 @@ void Body::take(const Written& written, Witness& witness) {
     boot_ = written.boot;
     held_ = command.velocity;
     lapses_at_ = std::max(posed_at_, clock_.reaches(*lapses));
+    if (base_.has_limiter && next_limit_at_ == Duration::max()) next_limit_at_ = posed_at_;
     next_watchdog_at_ = still() ? Duration::max() : lapses_at_ + kTickPeriod;
   }
   show({.boot = written.boot,
@@ -156,12 +161,30 @@ std::optional<Instant> Body::lapse_if_taken(const Written& written) {
   return only_if(now <= written.command->accept_by, written.command->valid_until);
 }
 
+void Body::step_limiter() {
+  const Velocity wanted = posed_at_ < lapses_at_ ? held_ : Velocity{};
+  const auto step = [](const guard::AxisLimits& axis, std::int64_t from, std::int64_t to) {
+    const std::int64_t most = (axis.brake_per_s2 * BaseSpec::kLooksEvery + 1s - 1us) / 1s;
+    return static_cast<std::int32_t>(std::clamp(to, from - most, from + most));
+  };
+  const bool rests = limited_ == Velocity{} && wanted == limited_;
+  limited_ = {step(limits_.linear, limited_.linear_um_s, wanted.linear_um_s),
+              step(limits_.angular, limited_.angular_urad_s, wanted.angular_urad_s)};
+  next_limit_at_ =
+      rests ? Duration::max() : clock_.reaches(next_look(clock_.read(posed_at_) + 1us));
+}
+
+bool Body::still() const {
+  return firmware_ ? firmware_->still() : held_ == Velocity{} && limited_ == held_;
+}
+
 Duration Body::next_event() const { return std::min(next_watchdog_at_, next_trip_at_); }
 
 std::string Body::instruction() const { return dwelling() ? "" : instruction_for(trips_, goal_); }
 
 Velocity Body::velocity_at(Duration time) const {
   if (firmware_) return firmware_->velocity_at(time);
+  if (base_.has_limiter) return limited_;
   return {Ramp{held_.linear_um_s, limits_.linear.brake_per_s2}.speed(time - lapses_at_),
           Ramp{held_.angular_urad_s, limits_.angular.brake_per_s2}.speed(time - lapses_at_)};
 }
@@ -169,6 +192,11 @@ Velocity Body::velocity_at(Duration time) const {
 Pose Body::pose_at(Duration time) const {
   if (still()) return pose_;
   if (firmware_) return slewed(pose_, *firmware_, posed_at_, time);
+  if (base_.has_limiter) {
+    const double seconds = to_seconds(time - posed_at_);
+    return pose_.moved(limited_.linear_um_s / 1e6 * seconds,
+                       limited_.angular_urad_s / 1e6 * seconds);
+  }
   const auto travel = [&](Ramp ramp) {
     return ramp.position(time - lapses_at_) - ramp.position(posed_at_ - lapses_at_);
   };

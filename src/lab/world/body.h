@@ -77,7 +77,8 @@ class Body {
   [[nodiscard]] Instant next_look(Instant time) const;
   void take(const Written& written, Witness& witness);
   [[nodiscard]] std::optional<Instant> lapse_if_taken(const Written& written);
-  [[nodiscard]] bool still() const { return firmware_ ? firmware_->still() : held_ == Velocity{}; }
+  void step_limiter();
+  [[nodiscard]] bool still() const;
   [[nodiscard]] bool dwelling() const { return next_trip_at_ != Duration::max(); }
   [[nodiscard]] Velocity velocity_at(Duration time) const;
   [[nodiscard]] Pose pose_at(Duration time) const;
@@ -104,6 +105,8 @@ class Body {
   Velocity held_;
   Duration lapses_at_{};
   Duration next_watchdog_at_ = Duration::max();
+  Velocity limited_;  // What a limiter last let through.
+  Duration next_limit_at_ = Duration::max();
   std::optional<Firmware> firmware_;  // If it has one, that moves the wheels.
   // A ring. A tick writes three frames at most, and none is on its way for longer than a tick.
   std::array<OnItsWay, 8> on_their_way_{};

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "log/history.h"
+#include "log/read/history.h"
 
 namespace leash::log {
 

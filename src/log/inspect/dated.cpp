@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/try.h"
-#include "log/history.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
+#include "log/read/history.h"
 
 namespace leash::log {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "log/inspect/coverage.h"
 #include "log/inspect/inspect.h"
-#include "log/replay.h"
+#include "log/read/replay.h"
 
 namespace leash::log {
 

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/try.h"
-#include "log/images.h"
+#include "log/images/images.h"
 #include "log/inspect/dated.h"
 #include "log/inspect/words.h"
 

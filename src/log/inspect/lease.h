@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "guard/units.h"
 #include "log/record.pb.h"
+#include "units/units.h"
 
 namespace leash::log {
 

@@ -1,8 +1,8 @@
 #include <fmt/ostream.h>
 
 #include "base/try.h"
-#include "log/clips.h"
-#include "log/images.h"
+#include "log/images/clips.h"
+#include "log/images/images.h"
 #include "log/inspect/dated.h"
 #include "log/inspect/kept.h"
 #include "log/inspect/wall_time.h"

@@ -210,7 +210,7 @@ std::string describe_deletion(const std::string& segment) {
 std::string_view describe(Brake::Reason reason) {
   static const std::map<Brake::Reason, std::string_view> kWords{
       {Brake::LOCAL_STOP, "a local stop"},
-      {Brake::HOLD, "a hold in traffic"},
+      {Brake::HOLD, "a hold"},
       {Brake::NEW_INSTRUCTION, "the instruction changed"},
       {Brake::NEW_EPOCH, "the relay changed"},
       {Brake::SPEED_LIMIT, "the speed limit was lowered"},

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "log/hindrance.h"
-#include "log/reader.h"
+#include "log/read/reader.h"
 
 namespace leash::log {
 

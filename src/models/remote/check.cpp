@@ -5,7 +5,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "models/caller.h"
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 #include "models/models.h"
 #include "models/output.h"
 #include "server/proof/batch_proof.h"

@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "models/caller.h"
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 #include "models/models.h"
 
 namespace leash::models {

@@ -7,9 +7,9 @@
 
 #include "base/try.h"
 #include "models/client.h"
-#include "models/groot_format.h"
+#include "models/formats/groot_format.h"
+#include "models/formats/openpi_format.h"
 #include "models/identity.h"
-#include "models/openpi_format.h"
 
 namespace leash::models {
 namespace {

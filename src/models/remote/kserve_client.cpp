@@ -4,7 +4,7 @@
 #include <boost/beast/http.hpp>
 
 #include "models/client.h"
-#include "models/kserve_format.h"
+#include "models/formats/kserve_format.h"
 
 namespace leash::models {
 namespace {

@@ -13,8 +13,8 @@
 
 #include "base/try.h"
 #include "models/client.h"
+#include "models/formats/openpi_format.h"
 #include "models/identity.h"
-#include "models/openpi_format.h"
 
 namespace leash::models {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 #include "models/models.h"
 #include "models/remote/slot.h"
 
@@ -17,6 +17,7 @@ constexpr Duration kCheckIfIdle = 10s;
 constexpr Duration kCheckIfInDoubt = 1s;
 // A version that has just changed may well be rolled back.
 constexpr Duration kNewVersionSettles = 1min;
+constexpr std::size_t kMostEarlyRows = 128;
 constexpr server::CallId kOwnCheck{std::uint64_t{1} << 63};
 
 // Triton, told to stop, refuses new connections, serves on over the old ones, and waits for them to
@@ -59,7 +60,7 @@ class RemoteModel final : public server::Model {
           on_done({call, outputs}, states_[slot] != State::kReady);
         });
       };
-      slots_.emplace_back(config_, echoes_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, echoes_, early_, Slot::Events{ready, lost, done});
     }
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -82,6 +83,8 @@ class RemoteModel final : public server::Model {
     const Ended ended{call.id, {call.rows.size(), tl::unexpected(busy)}};
     post([=, this] { on_done(ended, false); });
   }
+
+  void prepare(const wire::Observation& row) override { early_.prepare(row); }
 
   // No protocol can cancel, and closing the connection would not stop the work.
   void cancel(Instant, server::CallId) override {}
@@ -283,6 +286,8 @@ class RemoteModel final : public server::Model {
                      [this] { on_no_answer("it has answered nothing for model.timeout_s"); }};
   io::Timer recheck_{loop_, [this] { recheck(); }};
   Echoes echoes_;
+  EarlyInputs early_{config_,
+                     std::min<std::size_t>(2 * states_.size() * config_.max_batch, kMostEarlyRows)};
   std::deque<Ended> held_;
   std::string last_complaint_;
   Instant quiet_until_;

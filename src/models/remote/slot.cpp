@@ -1,7 +1,7 @@
 #include "models/remote/slot.h"
 
 #include "base/try.h"
-#include "models/inputs.h"
+#include "models/inputs/inputs.h"
 
 namespace leash::models {
 namespace {
@@ -13,9 +13,10 @@ constexpr Duration kProbeAfter = 1s;
 
 }  // namespace
 
-Slot::Slot(const Config& config, Echoes& echoes, Events events)
+Slot::Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Events events)
     : config_(config),
       echoes_(echoes),
+      early_(early),
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -55,7 +56,7 @@ void Slot::run(const std::stop_token& stop) {
   // Under a rate limit, a probe or a quick retry would take the turn of a call that is of use.
   for (int busy = 0;;) {
     std::unique_ptr<Client> client = make_client(config_, stop);
-    Caller caller(config_, *client, echoes_);
+    Caller caller(config_, *client, echoes_, &early_);
     const Result<> ended = (busy > 0 ? Result<>() : client->probe()).and_then([&] {
       return serve(*client, caller, stop);
     });

@@ -22,8 +22,8 @@ class Slot {
     std::function<void(server::CallId, server::ModelOutputs, Duration held)> done;
   };
 
-  // `config` and `echoes` must outlive the Slot.
-  Slot(const Config& config, Echoes& echoes, Events events);
+  // `config`, `echoes` and `early` must outlive the Slot.
+  Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Events events);
 
   // False if the slot is not connected, or has a call already.
   bool try_start(const server::ModelCall& call);
@@ -56,6 +56,7 @@ class Slot {
 
   const Config& config_;
   Echoes& echoes_;
+  EarlyInputs& early_;
   Events events_;
   std::mutex mutex_;
   std::condition_variable_any called_;

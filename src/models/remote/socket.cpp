@@ -2,8 +2,13 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
 #include "base/time.h"
 #include "base/try.h"
+#include "io/net/lookup.h"
+#include "io/net/tcp.h"
 
 namespace leash::models {
 
@@ -51,14 +56,21 @@ Result<> Socket::connect(const Config& config, Route& route) {
 }
 
 Result<std::vector<Socket::Address>> Socket::resolve(const Url& url, std::string_view doing) {
-  tcp::resolver resolver(events_);
-  std::vector<Address> addresses;
-  Outcome resolved;
-  resolver.async_resolve(url.host, url.port, [&](ErrorCode error, const auto& found) {
-    resolved = error;
-    addresses.assign(found.begin(), found.end());
+  // Shared, since the answer may be queued here after the wait has been given up.
+  struct Found {
+    Outcome outcome;
+    io::Lookup::Answer answer;
+  };
+  const auto found = std::make_shared<Found>();
+  const bool is_ipv6 = url.host.find(':') != std::string::npos;
+  const std::string target = (is_ipv6 ? "[" + url.host + "]" : url.host) + ":" + url.port;
+  const io::Lookup lookup(target, [&](const io::Lookup::Answer& answer) {
+    asio::post(events_, [found, answer] { *found = {ErrorCode(), answer}; });
   });
-  TRY(wait(resolved, doing));
+  TRY(wait(found->outcome, doing));
+  if (!found->answer) return fail("failed {}: {}", doing, found->answer.error().message);
+  std::vector<Address> addresses(found->answer->size());
+  std::ranges::transform(*found->answer, addresses.begin(), io::endpoint_of);
   return addresses;
 }
 

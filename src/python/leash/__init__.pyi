@@ -129,8 +129,8 @@ class Robot:
 
     In a multiprocessing worker it closes as the target returns, and none can start after that.
 
-    Callbacks run with signals blocked, and processes that they start inherit that. Start those
-    from a thread of your own.
+    Callbacks run with signals blocked, and processes that they start inherit that. Only SIGTERM
+    is open, and only if the program has a handler for it.
     """
     def __init__(self, config: str | os.PathLike[str], base: Base,
                  notice: Callable[[str], object] | None = None) -> None:

@@ -21,6 +21,7 @@ import queue
 import secrets
 import socket
 import ssl
+import sys
 import threading
 import time
 import traceback
@@ -33,6 +34,7 @@ import msgpack
 import numpy as np
 import websockets
 from websockets.exceptions import ConnectionClosed
+from websockets.utils import apply_mask as _slow_mask
 
 __all__ = ["ServedModel", "noise", "serve"]
 
@@ -218,6 +220,11 @@ def _listening(talk: Callable[[Any], Any], host: str, port: int,
         server = await getattr(websockets, "serve")(
             talk, host, port, ssl=tls, origins=[None], process_request=answer_health,
             compression=None, ping_interval=None, max_size=_MAX_REQUEST_BYTES)
+        # Built without its C part, as Debian's is, websockets takes 6 ms to unmask each megabyte,
+        # while the accelerator idles. See journal/real-gpu.md.
+        for module in map(sys.modules.get, ["websockets.frames", "websockets.legacy.framing"]):
+            if getattr(module, "apply_mask", None) is _slow_mask:
+                setattr(module, "apply_mask", _apply_mask)
         for listener in server.sockets:
             # In place of pings, which would time out while `infer` holds Python's lock.
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
@@ -244,6 +251,13 @@ def _listening(talk: Callable[[Any], Any], host: str, port: int,
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
         loop.close()
+
+
+def _apply_mask(data: bytes, mask: bytes) -> bytes:
+    if len(data) < 1000:
+        return _slow_mask(data, mask)
+    words = np.frombuffer(data, np.uint32, len(data) // 4) ^ np.frombuffer(mask, np.uint32)
+    return b"".join([words.data, _slow_mask(data[words.nbytes:], mask)])
 
 
 def _each_input(inputs: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:

@@ -12,6 +12,7 @@ namespace {
 
 // Shares of its time.
 constexpr double kIdle = 0.4;
+constexpr double kPrompt = 0.6;  // Beyond this, the slowest frames and plans wait milliseconds.
 constexpr double kComfortable = 0.7;
 constexpr double kRecovered = 0.8;
 constexpr double kOverloaded = 0.92;
@@ -51,7 +52,8 @@ void Overload::on_load(Instant now, double busy_share, bool held) {
     pressure_ = std::min(pressure_, kMostPressure);
   } else if (!sheds()) {
     const double fall = overloaded_ > now - kWaryFor ? 0 : kPressureFall;
-    pressure_ = std::clamp(pressure_ + std::max(step, -fall), 0.0, 1.0);
+    const double change = std::max(kPressureGain * (busy_share - kPrompt), -fall);
+    pressure_ = std::clamp(pressure_ + change, 0.0, 1.0);
   } else if (busy_share < kIdle && !held && relapsed_ < now - kRelapseRemembered) {
     // Whatever took its time may have gone, and step by step its turns would take seconds to
     // return.

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <string>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "base/result.h"
-#include "guard/units.h"
 #include "relay/plans/waypoints.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {

@@ -56,9 +56,12 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   // A rejection, or a short plan, may always be the right answer to what the robot asked.
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
-  if (!job.overdue && (wrong || outcome == Outcome::kInTime)) add_lately(server, robot, job, wrong);
-  if (outcome == Outcome::kInTime) spread_news(now, server, robot);
-  pool_.health.judge(now, server, job, outcome, answerable);
+  if (!result.lacks_input) {
+    if (!job.overdue && (wrong || outcome == Outcome::kInTime))
+      add_lately(server, robot, job, wrong);
+    if (outcome == Outcome::kInTime) spread_news(now, server, robot);
+    pool_.health.judge(now, server, job, outcome, answerable);
+  }
   if (!job.lost && !job.probe) standing.hung = job.overdue;
   if (job.overdue) standing.account.on_hang_ended(now);
   if (outcome == Outcome::kRecalled || job.overdue) return;
@@ -66,7 +69,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   if (outcome == Outcome::kInTime) return succeed(now, server, robot, result.plan_s);
   if (!wrong) return add_failure(now, robot, server, job, wire::TOO_LATE, Standing::kLateWeight);
 
-  if (!answerable) {
+  if (!answerable && !result.lacks_input) {
     auto& charges = standing.charges;
     if (charges.size() == charges.capacity()) charges.erase(charges.begin());
     charges.push_back({server.channel.link(), now});

@@ -17,7 +17,8 @@ class Judge {
     Outcome outcome = Outcome::kFailed;
     std::string_view reason;
     double plan_s = INFINITY;
-    bool spent = false;  // The plan was invalid only in that it ended too soon.
+    bool spent = false;        // The plan was invalid only in that it ended too soon.
+    bool lacks_input = false;  // The frame did, so the model never saw it.
   };
 
   Judge(Fleet& fleet, Pool& pool) : fleet_(fleet), pool_(pool) {}

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/line_up.h"
 #include "relay/plans/translate.h"
 #include "wire/stamp.h"
 
@@ -20,20 +21,19 @@ constexpr Duration kComparedFor = 1s;
 constexpr double kClearTurnRadS = 0.1;
 
 void compare(const wire::Plan& shadow, const wire::Plan& live, ShadowView& sums) {
-  const double over_s = std::min({to_seconds(kComparedFor), length_s(shadow), length_s(live)});
-  const int ticks = std::max(1, static_cast<int>(over_s * kTicksPerSecond));
-  const double part = 1e-6 / ticks;
+  const Duration step(shadow.step_us()), live_step(live.step_us());
+  const Duration over = std::min(
+      {kComparedFor, step * shadow.linear_um_s_size(), live_step * live.linear_um_s_size()});
   double shadow_turn = 0, live_turn = 0;
-  for (int tick = 0; tick < ticks; ++tick) {
-    const auto its = static_cast<int>(tick * kTickPeriod / Duration(shadow.step_us()));
-    const auto lives = static_cast<int>(tick * kTickPeriod / Duration(live.step_us()));
+  line_up(step, live_step, over, [&](int its, int lives, Duration overlap) {
+    const double part = 1e-6 * overlap / over;
     sums.counts[ShadowView::kSpeedsApart] +=
         std::abs(part * shadow.linear_um_s(its) - part * live.linear_um_s(lives));
     sums.counts[ShadowView::kTurnsApart] +=
         std::abs(part * shadow.angular_urad_s(its) - part * live.angular_urad_s(lives));
     shadow_turn += part * shadow.angular_urad_s(its);
     live_turn += part * live.angular_urad_s(lives);
-  }
+  });
   ++sums.counts[ShadowView::kCompared];
   if (std::abs(live_turn) < kClearTurnRadS) return;
   ++sums.counts[ShadowView::kTurns];

@@ -16,7 +16,7 @@ struct Onset {
 
 // Writes the plan's step length and velocities, all within the robot's limits. An output that is a
 // little too fast is slowed along its path, and the plan says by how much. One that is malformed,
-// or beyond its tolerance, is refused whole. See "Fitting plans to a robot" in docs/models.md.
+// or beyond its tolerance, is refused whole. See "Fitting plans to a robot" in docs/plans.md.
 Result<> translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
                    Onset onset = {});
 

@@ -7,7 +7,7 @@
 
 #include <cstdint>
 
-#include "guard/units.h"
+#include "units/units.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {
@@ -61,7 +61,7 @@ class Account {
   // negative, the part of a gap that it may skip.
   [[nodiscard]] double forfeit() const { return forfeit_; }
 
-  // scheduler/overdrafts.h keeps these.
+  // scheduler/fairness/overdrafts.h keeps these.
   Usage running;
   double held_up = 0;      // The slots of those calls that have run longer than usual.
   bool overdrawn = false;  // It gets no turn.

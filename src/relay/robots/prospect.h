@@ -8,8 +8,8 @@
 #include <cstdint>
 #include <string>
 
-#include "guard/units.h"
 #include "relay/timing/cruise.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

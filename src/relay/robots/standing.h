@@ -7,7 +7,7 @@
 #include "relay/doubling.h"
 #include "relay/robots/account.h"
 #include "relay/robots/versions.h"
-#include "wire/channel.h"
+#include "wire/transport/channel.h"
 
 namespace leash::relay {
 

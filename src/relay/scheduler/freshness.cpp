@@ -5,8 +5,8 @@
 #include <map>
 #include <vector>
 
-#include "relay/scheduler/airtime.h"
 #include "relay/scheduler/frames.h"
+#include "relay/scheduler/media/airtime.h"
 
 namespace leash::relay {
 namespace {

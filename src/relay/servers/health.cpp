@@ -141,8 +141,8 @@ void Health::find_erratic(Instant now) {
     void add(const ServerLink& server, int times) {
       if (server.tier == nullptr) return;
       servers += times;
-      calls += times * server.lately.calls;
-      misses += times * server.lately.misses;
+      calls += times * server.lately.calls.get();
+      misses += times * server.lately.misses.get();
     }
   };
   Peers all;
@@ -150,7 +150,7 @@ void Health::find_erratic(Instant now) {
   for (ServerLink& server : pool_.servers()) {
     Peers rest = all;
     rest.add(server, -1);
-    const double more = server.lately.misses - rest.misses / std::max(rest.calls, kErraticBy);
+    const double more = server.lately.misses.get() - rest.misses / std::max(rest.calls, kErraticBy);
     const bool at_work = server.erratic && server.in_use > now - 1s;
     const bool erratic = rest.servers > 0 && more > (at_work ? kSoundBy : kErraticBy);
     if (std::exchange(server.erratic, erratic) != erratic) pool_.outdate_prospects();

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

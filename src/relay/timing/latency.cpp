@@ -15,7 +15,7 @@ constexpr double kFirstLostShare = 0.02;
 constexpr double kFirstCalls = 60;
 constexpr double kMemoryCalls = 1000;
 constexpr double kPromptly = 1.2;
-constexpr double kLuckCalls = 20;
+constexpr int kLuckCalls = 20;
 constexpr double kTooLucky = 0.25;
 constexpr double kQuartilesApart = 1.349;  // Standard deviations, on a normal curve.
 
@@ -35,9 +35,9 @@ LatencyShape::LatencyShape() {
 }
 
 void LatencyShape::add(double times) {
-  luck_ += ((times <= kPromptly ? 1 : 0) - within(kPromptly) - luck_) / kLuckCalls;
+  luck_.add((times <= kPromptly ? 1 : 0) - within(kPromptly), kLuckCalls);
   // Calls keep doing far better than it says, so it is of a bad spell that has passed.
-  if (luck_ > kTooLucky) *this = {};
+  if (luck_.get() > kTooLucky) *this = {};
   ++counts_[static_cast<std::size_t>(std::min<double>(times * kBinsEach, kBins))];
   ++added_;
 }
@@ -48,7 +48,7 @@ void LatencyShape::add_longer_than(double times) {
       static_cast<std::size_t>(std::min<double>(times * kBinsEach + 1, kBins)));
   const double sum = std::accumulate(longer.begin(), longer.end(), 0.0);
   if (sum < 1e-3) return add_failure();
-  if (times > kPromptly) luck_ -= (within(kPromptly) + luck_) / kLuckCalls;
+  if (times > kPromptly) luck_.add(-within(kPromptly), kLuckCalls);
   for (double& count : longer) count += count / sum;
   ++added_;
 }

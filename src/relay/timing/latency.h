@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "base/fading_mean.h"
 #include "relay/timing/lanes.h"
 
 namespace leash::relay {
@@ -50,8 +51,8 @@ class LatencyShape {
   // The last count is of calls that never answered.
   std::array<double, kBins + 1> counts_{};
   std::array<double, kBins + 1> below_{};
-  double added_ = 0;  // Since the last refresh.
-  double luck_ = 0;   // The recent share of prompt answers, less the share that was expected.
+  double added_ = 0;   // Since the last refresh.
+  FadingMean<> luck_;  // The recent share of prompt answers, less the share that was expected.
   double least_ = 0;
   double spread_ = 0;
 };

@@ -7,8 +7,8 @@
 #include <tuple>
 #include <vector>
 
-#include "guard/units.h"
 #include "relay/timing/gain.h"
+#include "units/units.h"
 
 namespace leash::relay {
 

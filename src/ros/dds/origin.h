@@ -10,7 +10,7 @@
 #include <optional>
 #include <string>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::ros {
 

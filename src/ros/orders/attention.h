@@ -1,7 +1,7 @@
 // Whether the bridge may have missed an order that is still on its way.
 #pragma once
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::ros {
 

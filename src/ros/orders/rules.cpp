@@ -72,7 +72,7 @@ Result<> Rules::inherit(const std::vector<bool>& marked, const Result<std::strin
 }
 
 void Rules::load(const std::string& note, const std::vector<bool>& marked) {
-  const Json saved = Json::parse(note);
+  const Json saved = orders::parse_saved(note);
   if (saved.at("boot") == boot_) {
     times_.saved_lead = Duration(saved.at("wall_lead_us").get<std::int64_t>());
   }

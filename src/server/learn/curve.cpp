@@ -19,7 +19,7 @@ constexpr std::size_t kLeastLatest = 3;
 constexpr Duration kLately = 10s;
 constexpr double kExpiry = 0.01;         // With each call.
 constexpr double kChangeOfPace = 0.165;  // The logarithm of a ratio.
-constexpr double kScatterCalls = 32;
+constexpr int kScatterCalls = 32;
 
 // Variances of logarithms.
 constexpr double kSharedDoubt = 0.2 * 0.2;  // At first, of all doublings together.
@@ -54,7 +54,7 @@ void Curve::add(Instant now, int rows, Duration took, bool cut_short) {
   if (took <= 0s || (cut_short && took <= median(rows))) return;
   if (!latest_.empty() && latest_.back().parts == parts_of(rows)) {
     const double step = std::abs(std::log(to_seconds(took)) - latest_.back().log_s);
-    scatter_ += (std::min(step, 1.0) - scatter_) / kScatterCalls;
+    scatter_.add(std::min(step, 1.0), kScatterCalls);
   }
   learn(latest_.emplace_back(Call{now, parts_of(rows), std::log(to_seconds(took))}));
   timed_ = std::min(timed_ + 1, kMostTimed);
@@ -62,7 +62,7 @@ void Curve::add(Instant now, int rows, Duration took, bool cut_short) {
     return age > kLately ? kLeastLatest : age > kJustNow ? kUsualLatest : kMostLatest;
   };
   while (latest_.size() > most(now - latest_.front().ended)) latest_.pop_front();
-  if (std::abs(median_surprise()) < std::max(kChangeOfPace, scatter_)) return;
+  if (std::abs(median_surprise()) < std::max(kChangeOfPace, scatter_.get())) return;
   // Only the later half of them is surely from after the change.
   latest_.erase(latest_.begin(), latest_.begin() + (std::ssize(latest_) - 1) / 2);
   timed_ = static_cast<int>(latest_.size());

@@ -8,7 +8,8 @@
 #include <cstddef>
 #include <deque>
 
-#include "guard/units.h"
+#include "base/fading_mean.h"
+#include "units/units.h"
 
 namespace leash::server {
 
@@ -55,7 +56,7 @@ class Curve {
   Vector guess_{};
   std::array<Vector, kTerms> covariance_{};
   std::deque<Call> latest_;
-  double scatter_ = 0;  // How far one call's logarithm lies from the last, in the mean.
+  FadingMean<> scatter_;  // How far one call's logarithm lies from the last, in the mean.
   int timed_ = 0;
 };
 

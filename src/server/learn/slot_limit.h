@@ -8,7 +8,7 @@
 
 #include <vector>
 
-#include "guard/units.h"
+#include "units/units.h"
 
 namespace leash::server {
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A program that a listener starts can be ended with SIGTERM, like one that any other thread
-starts."""
+starts, though the robot's own program has no handler for SIGTERM."""
 from rig import need, wait_for
 from script import CONTROL, finish, start_site
 

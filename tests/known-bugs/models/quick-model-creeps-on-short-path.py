@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""An 80 ms model gives waypoints that lead 10 cm straight behind at 0.5 m/s, and stay there.
+"""A 45 ms model gives waypoints that lead 10 cm straight behind at 0.5 m/s, and stay there.
 
---control: the model takes 350 ms, so the robot reports its progress during each call.
+--control: the model takes 80 ms, so the path is over as its answer arrives, and is slowed.
 """
 import time
 
@@ -14,7 +14,7 @@ GOAL = -0.1
 
 
 def policy(inputs):
-    time.sleep(0.35 if CONTROL else 0.08)
+    time.sleep(0.08 if CONTROL else 0.045)
     x, y, yaw = inputs["observation/state"][:3]
     ahead = (GOAL - complex(x, y)) * np.exp(-1j * yaw)
     path = ahead / abs(ahead) * np.minimum(np.arange(1, 21) * 0.05, abs(ahead))

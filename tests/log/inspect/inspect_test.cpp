@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "afternoon.h"
-#include "log/images.h"
+#include "log/images/images.h"
 
 namespace leash::log {
 namespace {

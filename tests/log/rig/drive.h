@@ -9,7 +9,7 @@
 #include "base/random.h"
 #include "guard/guard.h"
 #include "log/writer.h"
-#include "robot/pilot.h"
+#include "robot/pilot/pilot.h"
 
 namespace leash::log::rig {
 

@@ -9,7 +9,7 @@
 
 #include "fleet/small_fleet.h"
 #include "lab/records/reader.h"
-#include "lab/run/child.h"
+#include "lab/run/process/child.h"
 #include "rig/quick_pool.h"
 
 namespace leash::lab {

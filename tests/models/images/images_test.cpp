@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "jpeg/frame_filter.h"
-#include "models/image.h"
 #include "models/images/photographs.h"
+#include "models/inputs/image.h"
 
 namespace leash::models {
 namespace {

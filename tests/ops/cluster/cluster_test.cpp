@@ -7,7 +7,7 @@
 #include <random>
 
 #include "ops/documents.h"
-#include "ops/sampler.h"
+#include "ops/node/sampler.h"
 #include "rig/shaped_link.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"

@@ -2,6 +2,7 @@
 import csv
 import json
 import re
+import struct
 import sys
 import time
 from collections import defaultdict
@@ -128,6 +129,7 @@ def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archiv
     assert cut and archived in clips(site, robot.log)
 
     clip = min(archive.log_of(robot).glob("*.leashclip"))
+    assert clip.read_bytes() == next(robot.log.rglob(clip.name)).read_bytes()
     clip.write_bytes(clip.read_bytes()[:300] + bytes(9) + clip.read_bytes()[309:])
     damaged = site.leash("log", "export", archive.log_of(robot), "--frames", "frames")
     assert damaged.returncode == 1 and clip.name in damaged.stderr
@@ -200,14 +202,18 @@ def test_the_example_makes_a_table_for_training(site, archive):
     assert list(map(json.loads, (site.folder / "twice/table.jsonl").open())) == rows
 
 
+def stick_clips(site):
+    run("gcc", "-shared", "-fPIC", Path(__file__).parent / "stuck_clip.c", "-o", "stuck.so",
+        cwd=site.folder)
+    return site.write("stuck", "")
+
+
 def test_a_clip_that_cannot_be_written_costs_no_plans_and_bounded_memory(site, archive):
     def megabytes():
         status = Path(f"/proc/{robot.process.pid}/status").read_text()
         return int(status.split("RssAnon:")[1].split()[0]) / 1000
 
-    run("gcc", "-shared", "-fPIC", Path(__file__).parent / "stuck_clip.c", "-o", "stuck.so",
-        cwd=site.folder)
-    stuck = site.write("stuck", "")
+    stuck = stick_clips(site)
     robot = site.robot(setup=FACING.replace("(120, 160)", "(2000, 2000)"), log="keep_days = 1",
                        prefix=["env", "LD_PRELOAD=./stuck.so"]).drives()
     robot.do("robot.mark()")
@@ -218,3 +224,49 @@ def test_a_clip_that_cannot_be_written_costs_no_plans_and_bounded_memory(site, a
     assert clips(site, robot.log) == written and megabytes() < before + 170
     stuck.unlink()
     assert wait_for(lambda: clips(site, robot.log) != written, 20)
+
+
+def test_a_robot_exits_though_a_clips_write_never_returns(site):
+    stick_clips(site)
+    robot = site.robot("", log="keep_days = 1", prefix=["env", "LD_PRELOAD=./stuck.so"])
+    robot.do("robot.mark()")
+    assert wait_for(lambda: list(robot.log.glob("*.leashclip")), 20)
+    robot.process.stdin.close()
+    assert wait_for(lambda: robot.process.poll() is not None, 30)
+    assert robot.process.returncode == 0 and "the last pictures are lost" in robot.said()
+
+
+NOISY = """
+import numpy as np
+frames = 0
+def camera(captured):
+    global frames
+    noise = np.random.randint(0, 256, (480, 640), np.uint8)  # 200 kB as a JPEG.
+    robot.add_frame(captured, noise, [x, y, yaw, v, w, number], format="mono8")
+    frames += 1
+"""
+
+
+@pytest.mark.parametrize("clips_mb, unsets_clock", [(8, False), (256, True)])
+def test_a_restart_does_not_refill_the_budget_for_clips(site, clips_mb, unsets_clock):
+    def step_clock(by_s):
+        (site.folder / "step").write_bytes(struct.pack("q", int(by_s * 1e9)))
+
+    def halt_gets_a_clip():
+        before = set(robot.log.glob("*.leashclip"))
+        robot.do("robot.set_local_stop(False)")
+        assert wait_for(lambda: robot.do("frames") > 120, 60)
+        robot.do("robot.set_local_stop(True); time.sleep(1); robot.set_local_stop(False)")
+        robot.exit()
+        return bool(set(robot.log.glob("*.leashclip")) - before)
+
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/rig/stepped_clock.c", "-o", "stepped.so",
+        cwd=site.folder)
+    stepped = ["env", "LD_PRELOAD=./stepped.so", "STEP_FILE=step"]
+    step_clock(0)
+    robot = site.robot("", NOISY, stepped,  # It can save up 30 MB.
+                       log=f"keep_days = 1\nclips_gb_a_day = 0.15\nclips_mb = {clips_mb}")
+    assert halt_gets_a_clip()
+    step_clock(100 - time.time() if unsets_clock else 0)
+    robot.start("", NOISY, stepped)
+    assert not halt_gets_a_clip() and "clips_gb_a_day is spent" in robot.said()

@@ -59,8 +59,10 @@ def test_a_model_equals_its_own_log_and_another_stands_out(site, kind):
     assert {(row["v_differs_by"], row["w_differs_by"]) for row in rows} == {("0.000000",) * 2}
     assert done.stdout.count("0.000000 at most") == 2
     assert replay(site, own.url, model, robot.log, robot.log)[1] == rows
+    (site.folder / "archive/leeds").mkdir(parents=True)
+    (site.folder / "archive/leeds/tug").symlink_to(robot.log)
 
-    done, rows = replay(site, slower.url, model, robot.log)
+    done, rows = replay(site, slower.url, model, "archive")
     assert "from model nav/0.5, and had one from model nav/1" in done.stdout
     assert min(float(row["v_differs_by"]) for row in rows) > 0.3
 

@@ -4,6 +4,7 @@ import signal
 import time
 
 from rig import Kserve, need, now, slow, steady, wait_for
+from rig.orders import Desk
 
 
 def serve(site):
@@ -133,6 +134,22 @@ def test_a_restored_relay_steers_nobody_until_it_has_its_servers_list(make_site)
     rightful.drives()
     assert stolen.metres(restored + 1) == 0
     assert says(site, "relay-0", "Install the newest keyring")
+
+
+def test_a_restored_relay_awaits_its_servers_list_before_it_takes_an_order(site):
+    desk, server = Desk(site), serve(site)
+    backup = back_up(site)
+    revoke(site, "night-shift")
+    server.send_signal(signal.SIGSTOP)
+    restored = now()
+    restore_relay(site, backup)
+    done = desk.run("hold", "--all", "--why", "an old script", "--timeout", 1.5)
+    assert "no relay answered" in done.stderr or now() > restored + 3, done
+    server.send_signal(signal.SIGCONT)
+    assert says(site, "relay-0", "Install the newest keyring")
+    assert desk.run("list", "--timeout", 1).returncode == 5
+    site.issue("day-shift", "operator")
+    assert desk.run("list", key="day-shift.key").returncode == 0
 
 
 def test_a_relay_that_keeps_its_notes_refuses_an_older_keyring(site):

@@ -73,6 +73,22 @@ def test_a_path_that_is_over_before_its_answer_arrives_leads_to_its_end(site):
     assert robot.metres() < 0.18
 
 
+def test_a_quick_models_short_path_leads_to_a_goal_behind_the_robot(site):
+    def policy(inputs):
+        time.sleep(0.08)
+        x, y, yaw = inputs["observation/state"][:3]
+        ahead = (goal - complex(x, y)) * np.exp(-1j * yaw)
+        path = ahead / abs(ahead) * np.minimum(np.arange(1, 21) * 0.05, abs(ahead))
+        return {"actions": np.stack([path.real, path.imag], 1)}
+
+    goal = -0.1
+    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=5)
+    robot = site.robot()
+    assert wait_for(lambda: any(tick[2] for tick in robot.ticks()), 30)
+    time.sleep(15)  # Given longer, a robot that only creeps round arrives too.
+    assert abs(goal - complex(*robot.ticks()[-1][3:5])) <= 0.03
+
+
 def radii(robot):
     return [abs(v / w) for _, v, w, *_ in robot.ticks() if w]
 

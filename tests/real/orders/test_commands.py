@@ -186,6 +186,7 @@ def test_one_key_gives_many_orders_at_once(make_site):
 ])
 def test_bad_input_changes_nothing(site, words, complaint):
     desk = Desk(site)
+    serve(site)
     done = desk.run(*words, "--why", "a test")
     assert done.returncode == 2 and complaint in done.stderr, done.stderr
     assert desk("list", "--history") == []

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from rig import (LEASH, SMALL, Kserve, free_port, get, isolate, metrics, need, nft, now,
+from rig import (LEASH, ROOT, SMALL, Kserve, free_port, get, isolate, metrics, need, nft, now,
                  other_computer, run, slow, steady, wait_for)
 
 
@@ -185,6 +185,58 @@ def test_one_archive_keeps_each_sites_logs_apart(make_region):
 
     for name in robots:
         assert wait_for(lambda: is_archived(name), 30), hub.said("archive")
+
+
+def test_verify_finds_damage_in_a_regions_archive(make_site):
+    hub = make_site(relays=0)
+    for site in "leeds", "york":
+        log = shutil.copytree(ROOT / "tests/release-0.4.0/log", hub.folder / f"archive/{site}/tug")
+    assert hub.leash("log", "verify", "archive").stdout.count("tug is intact") == 2
+    max(log.glob("*.leashlog")).unlink()
+    verdict = hub.leash("log", "verify", "archive/leeds", "archive/york")
+    assert verdict.returncode == 1 and "york/tug is DAMAGED" in verdict.stdout
+
+
+def test_verify_never_passes_an_archive_of_which_it_read_nothing(make_site):
+    hub = make_site(relays=0)
+    for folder in "unmounted", "archive/leeds/tug", "archive/lost+found":
+        (hub.folder / folder).mkdir(parents=True)
+    for folders in ["unmounted"], ["archive"], ["archive/leeds", "archive/lost+found"]:
+        assert hub.leash("log", "verify", *folders).returncode == 2
+    shutil.copytree(ROOT / "tests/release-0.4.0/log", hub.folder / "archive/york/tug")
+    assert hub.leash("log", "verify", "archive").returncode == 0
+
+
+def test_clips_of_two_sites_robots_with_one_name_are_told_apart(make_site):
+    hub = make_site(relays=0)
+    for site in "leeds", "york":
+        log = shutil.copytree(ROOT / "tests/release-0.4.0/log", hub.folder / f"archive/{site}/tug")
+        (log / "clip.part").write_bytes(bytes(5000))
+    said = hub.leash("log", "clips", "archive").stdout
+    assert "leeds/tug:" in said and "york/tug:" in said and said.count("5 kB") == 2
+
+
+def test_a_sites_relays_find_and_miss_each_other_by_its_keyring(make_site):
+    site = make_site(relays=0)
+    addresses = [f"127.0.0.1:{free_port()}" for _ in range(2)]
+    site.keys("site", "--planned-slots", 1, "--relay", *addresses)
+
+    def start(name, address):
+        site.spawn(name, LEASH, "relay", site.write(
+            f"{name}.toml", f'name = "{name}"\naddress = "{address}"\nlisten = "{address}"\n'
+                            'keyring = "keyring.toml"'))
+
+    def status(key):
+        return json.loads(site.leash("status", addresses[0], "--json").stdout or "{}").get(key, [])
+
+    def is_missed():
+        return any(one["cause"] == "relay_down" and addresses[1] in one["words"]
+                   for one in status("findings"))
+
+    start("a", addresses[0])
+    assert wait_for(is_missed, 30), status("findings")
+    start("b", addresses[1])
+    assert wait_for(lambda: len(status("relays")) == 2 and not is_missed(), 30), status("findings")
 
 
 def test_a_pool_grows_from_nothing_and_only_lost_capacity_is_a_finding(make_region):

@@ -1,10 +1,11 @@
 """Robots under the master controller of vda-5050-lib, which also checks each of their messages."""
+import os
 import signal
 import socket
 
 import pytest
 
-from rig import FRAME, ROOT, Kserve, free_port, isolate, now, slow, steady, wait_for
+from rig import FRAME, ROOT, Kserve, free_port, isolate, now, run, slow, steady, wait_for
 from rig.ros import RosRobot
 from rig.vda5050 import PATIENCE_S, FleetManager, certify, line
 
@@ -188,3 +189,36 @@ def test_a_ros_robot_is_a_vehicle_too(make_site):
     assert robot.rests() and robot.metres() > 0 and 1 <= manager.state()["agvPosition"]["x"] < 2
     robot.stop()
     manager.hears("connection", lambda said: said["connectionState"] == "OFFLINE")
+
+
+FORK = "os.fork() or time.sleep(120) or os._exit(0)"
+
+
+def is_mourned_at_once(manager, robot, child):
+    try:
+        manager.locates()
+        robot.kill()
+        died = now()
+        manager.hears("connection", lambda said: said["connectionState"] == "CONNECTIONBROKEN")
+        return now() - died <= 5
+    finally:
+        os.kill(child, signal.SIGKILL)
+
+
+def test_a_death_is_told_at_once_though_a_forked_child_lives_on(site):
+    manager = FleetManager(site)
+    robot = site.robot(task="", rest=manager.table())
+    manager.locates()
+    assert is_mourned_at_once(manager, robot, robot.do(FORK))
+
+
+def test_nor_does_a_child_that_was_forked_during_the_dial_hide_a_death(site):
+    manager = FleetManager(site)
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/vda5050/slow_dial.c", "-o", "slow.so",
+        cwd=site.folder)
+    slow_dial = site.write("slow", "")
+    robot = site.robot(task="", rest=manager.table(), prefix=["env", "LD_PRELOAD=./slow.so"])
+    assert wait_for((site.folder / "dialling").exists, PATIENCE_S)
+    child = robot.do(FORK)
+    slow_dial.unlink()
+    assert is_mourned_at_once(manager, robot, child)

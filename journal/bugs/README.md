@@ -1,0 +1,632 @@
+# Bugs
+
+Each note gives one kind of bug: how it showed, its cause, its fix and its test.
+[Known issues](../../docs/known-issues.md) says what to do about those that are open.
+
+## Bases
+
+| note | status |
+| --- | --- |
+| [A short stall costs a tick when a plan starts soon after a freeze](stall-after-a-late-start-costs-a-tick.md) | open |
+| [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
+| [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
+| [A base that only knows a timeout applies a stale command](known-c30-late-write.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A board that restarted at once lost its first tick on a keeper](quick-restart-loses-first-tick.md) | fixed |
+| [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
+| [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A controller on TCP could not drive if it sent anything back](tcp-controller-that-replies.md) | fixed |
+| [A full pty blocked the motor loop for good](full-pty-blocks-motor-loop.md) | fixed |
+| [A keeper turned away the first zero of a robot that restarted at once](quick-restart-meets-own-command.md) | fixed |
+| [A late blend sped up a base that reads stamps](late-blend-speeds-up-a-stamped-base.md) | fixed |
+| [A late tick on a slow link carried a plan past its age limits](late-tick-outlasts-expiry-on-timeout-base.md) | fixed |
+| [A link of 0.1 to 3 ms made the loop skip ticks](handed-on-commands-skip-ticks.md) | fixed |
+| [A link that was now and then quick lost a tick in each full stop](link-once-quick-skips-ticks.md) | fixed |
+| [A link that was quicker than ever brought a step too soon](quicker-link-crowds-pair.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A loaded robot took 0.53 s to stop, and Leash said that all was well](loaded-robot-passes-for-well.md) | fixed |
+| [A lost command, a stall and a freeze in one stop took it past 300 ms](lost-command-spends-time-p3-lacks.md) | fixed |
+| [A pause left a false fault of the base that only a person could clear](pause-latches-false-overrun.md) | fixed |
+| [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
+| [A short stall or a slow link voided a plan's first command](first-command-voided.md) | fixed |
+| [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
+| [A sound robot was halted for a plan that slowed before an eased stop](slowing-plan-passes-for-slow-stop.md) | fixed |
+| [A stall in a tick that was put off leaves a keeper's link no time](keeper-link-has-no-time-after-a-wait.md) | fixed |
+| [After a lost command of a brake, an uneven link crowded later steps](lost-brake-crowds-steps.md) | fixed |
+| [Commands that left the queue after `accept_by` were confirmed](slow-reader-discard-confirmed.md) | fixed |
+| [Each lost command of a brake cost the stop a tick](lost-brakes-draw-stop-out.md) | fixed |
+| [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
+| [Jitter put a brake's first command past the expiry](jitter-delays-first-brake.md) | fixed |
+| [Odometry that could not be judged switched the base's check off](old-odometry-stamps-disable-check.md) | fixed |
+| [On a pty or UDP, a stalled reader got every stale command](stalled-reader-gets-backlog.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [One failed write could stop a robot for good](unsent-command-far-time.md) | fixed |
+| [One infinite odometry reading latched a false base fault](infinite-odometry-latches-fault.md) | fixed |
+| [One late read in a stop left a descriptor's controller moving after 300 ms](polled-base-loses-rest-of-brake.md) | fixed |
+| [One lost command of a brake made all the rest late](one-lost-brake-makes-the-rest-late.md) | fixed |
+| [One lost frame cost a robot on a keeper a full stop, and a slow link went unnamed](keeper-loss-costs-a-stop.md) | fixed |
+| [One pause made a robot on a steady link lose ticks long afterwards](one-pause-spoils-steady-link.md) | fixed |
+| [Shortened steps after lost commands sped a base up, or drew its stop out](lost-commands-draw-stop-out.md) | fixed |
+| [Starting a multiprocessing worker made a Python robot skip ticks](fork-skips-ticks.md) | fixed |
+| [The C++ example got a lasting base fault from a pause](example-faults-after-pause.md) | fixed |
+| [The bench test drove a held robot, and drove on old keys](bench-test-drives-without-leave.md) | fixed |
+| [The bench test printed a config that the base could not keep](bench-test-flatters-a-base.md) | fixed |
+| [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |
+| [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
+| [Two freezes of 25 ms in writes made a local stop take over 300 ms](two-short-freezes-draw-stop-out.md) | fixed |
+| [Two short stalls in one ramp cost a tick](stalls-in-a-ramp-add-up.md) | fixed |
+| [`base_timeout_ms = 0` was taken for a base that is sent no deadlines](zero-timeout-without-deadlines.md) | fixed |
+| [fork() costs a C++ robot its ticks](cpp-fork-skips-ticks.md) | fixed |
+
+## Batches
+
+| note | status |
+| --- | --- |
+| [A slow model loses metres to trials of batches that no relay asks for](trials-of-unused-batches.md) | open |
+| [A batch trial had no deadline](batch-trial-has-no-deadline.md) | fixed |
+| [A batch trial had no deadline](batch-trial-no-deadline.md) | fixed |
+| [A canary behind one URL kept batches from being proved](canary-split-undoes-batches.md) | fixed |
+| [A failed batch now and then put off the largest size's retest](retest-put-off-for-ever.md) | fixed |
+| [A fleet stood for two seconds when its batch size fell](smaller-batch-sheds-frames.md) | fixed |
+| [A model caught mixing rows was retried until it passed](batch-proof-retries-until-lucky.md) | fixed |
+| [A model with few plans lost half its batches, and its shifted rows could pass](shifted-rows-pass-known-row.md) | fixed |
+| [A pool of one slot spent 5% of its metres on proving batches that it never used](useless-batches-are-proved.md) | fixed |
+| [A reload under the same version mixed rows unseen](known-15-reload-same-version.md) | fixed |
+| [A rounded state passed for an echo, and then failed every call](rounded-state-taken-for-echo.md) | fixed |
+| [A sampling model's swapped rows drove](batch-proof-noise-and-echo.md) | fixed |
+| [A server loses rows of a batch, or starts without them](batch-rows-lost-in-backlog.md) | fixed |
+| [A server's own batch curve made capacity read up to 30% low](server-curve-counts-known-row-twice.md) | fixed |
+| [Batches were proved, for good, on the first robot's frames](batch-proof-first-robot-only.md) | fixed |
+| [No relay asked for the batches that would have made batches cheap](first-batches-priced-out.md) | fixed |
+| [Robots stood while a restarted pool proved its sizes](restarted-pool-proves-first.md) | fixed |
+| [Rows that the last call left in a model's buffer passed](batch-of-last-call-passes.md) | fixed |
+| [The batch proof ignored `done`, named values and scales](batch-proof-ignores-done.md) | fixed |
+| [The order of `done` was shown at only one place of a batch](done-order-never-shown.md) | fixed |
+| [Under a false load name, up to 45 batches drove wrong, not 15](occasional-known-row-shows-nothing.md) | fixed |
+| [With several slots, a replaced model inherited the batch proof](restart-keeps-batch-proof.md) | fixed |
+
+## Blame
+
+| note | status |
+| --- | --- |
+| [A canary that was late, or hung, stranded its robots beside an idle fallback](slow-pin-never-falls-back.md) | fixed |
+| [A pause of the model was held against the robots that were in turn](model-pause-benches-robot.md) | fixed |
+| [A quick server that failed half of its calls kept most of the work](half-wrong-server-keeps-its-work.md) | fixed |
+| [A quick server that was filed with slower ones was never called again](buried-server-never-timed.md) | fixed |
+| [A quick, wrong server took all of a new robot's trials](wrong-server-never-blamed.md) | fixed |
+| [A robot some of whose calls hung took the pool](sometimes-slow-robot-takes-the-pool.md) | fixed |
+| [A robot that a broken server had failed stood long after, on a full pool](missed-trials-bench-robot.md) | fixed |
+| [A robot whose plans were all invalid cost the others metres](invalid-plans-cost-others-metres.md) | fixed |
+| [A slow spare got the only useful server left out](slow-spare-benches-the-only-useful-server.md) | fixed |
+| [After a slow spell a relay made no more calls, and its fleet stood for good](slow-spell-stops-all-calls.md) | fixed |
+| [Beside a pinned fleet, an unpinned robot never tried the server that would suit it](unpinned-robot-never-probes.md) | fixed |
+| [On a short pool, a robot that keeps restarting can wait twice as long as the rest](restarting-robot-waits-longer.md) | fixed |
+| [On an ample pool of two speeds, a failed robot was tried only every 15 s](rare-trials-on-ample-pool.md) | fixed |
+| [One robot whose calls were slow took the pool from the rest](slow-trials-eat-the-pool.md) | fixed |
+| [One robot's bad instruction cost the others two thirds of their metres](one-bad-instruction-stalls-all.md) | fixed |
+| [One server that rejected every frame took the fleet down](rejecting-server-never-blamed.md) | fixed |
+| [One unanswered retest idled a server for two minutes](lost-trial-holds-server.md) | fixed |
+| [Plans that were too short stranded a pinned robot, even after the mend](short-plans-strand-canary.md) | fixed |
+| [Robots that parked between short trips took more than their share](parking-takes-extra-share.md) | fixed |
+| [The trials of failing robots filled a pool, and a sound robot stood](cheap-trials-fill-pool.md) | fixed |
+| [Useless servers cost a third of the metres long after they had been left out](useless-servers-teach-their-tier.md) | fixed |
+| [Useless servers took every probe](probes-skip-good-server.md) | fixed |
+
+## Building
+
+| note | status |
+| --- | --- |
+| [Documented exit statuses of 2 were something else](exit-statuses.md) | fixed |
+| [Installed without packages, the Python module was not found](python-module-not-found-after-install.md) | fixed |
+| [The documents disagreed with the product, and with each other](mistakes-in-the-documents.md) | fixed |
+| [postinst could fail on a masked unit](postinst-fails-on-masked-unit.md) | fixed |
+
+## Cameras
+
+| note | status |
+| --- | --- |
+| [A forward step of the wall clock made a frame look younger](forward-step-makes-frame-younger.md) | fixed |
+| [A frozen, nearly black raw picture drives under a drawn clock](dark-frozen-picture-drives.md) | fixed |
+| [A goal image that was no JPEG was accepted](non-jpeg-goal-accepted.md) | fixed |
+| [A goal image with a hole was accepted, and its task never ended](holed-goal-accepted.md) | fixed |
+| [A holed JPEG spoilt every frame that carried it as a past one](damaged-frame-spoils-later-ones.md) | fixed |
+| [A relay could keep asking for a frame that never came](slow-camera-is-never-asked.md) | fixed |
+| [A stuck camera that kept stamping its last picture drove a robot 5 m](frozen-camera-drives.md) | fixed |
+| [A very fast camera wraps the robot's table of frames](fast-camera-wraps-frame-table.md) | fixed |
+| [A whole frame that looked torn was refused while the scene stood still](whole-frame-refused-for-ever.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
+| [A whole progressive JPEG was cut, and then refused as cut](whole-progressive-jpeg-cut.md) | fixed |
+| [An old start, or a few old bytes, passed for a whole JPEG](small-old-patch-passes.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
+| [Frames that come close together make the camera seem fast](frame-period-sticks.md) | fixed |
+| [Frames waited in vain for a camera that delivers late](slower-camera-stalls-robot.md) | fixed |
+| [Handing a frame over twice wiped the past frames](repeated-frames.md) | fixed |
+| [JPEGs with an old frame's bytes drove](stale-tail-flat-bottom.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
+
+## Guard
+
+| note | status |
+| --- | --- |
+| [A discarded renewal counted as taken](renewal-taken-on-trust.md) | fixed |
+| [A frozen write started a plan on a frame of 519 ms](stamp-lets-old-plan-start.md) | fixed |
+| [A pause in the write of a brake command made the loop sleep on](pause-in-brake-stalls-loop.md) | fixed |
+| [A plan that the log counted as refused could still drive](refused-plan-starts.md) | fixed |
+| [A slow sync held back the brake](known-21-sync-holds-brake.md) | fixed |
+| [A step that was slowed twice left its path](twice-slowed-step-rounded-twice.md) | fixed |
+| [A tick on a stamped base waits for 8.1 ms](stamped-short-step-waits-too-long.md) | fixed |
+| [A withdrawn version's plan started after set_model() had returned](withdrawn-version-starts.md) | fixed |
+| [After a lease the wheels dipped and were sped up again](known-7-dip-after-lease.md) | fixed |
+| [After a stall had ended an ease, a second short one cost a tick](stall-cuts-ease-then-costs-tick.md) | fixed |
+| [After a stall, the next step of a ramp came too soon](known-6-jitter-not-made-up.md) | fixed |
+| [Enough freezes behind a held-up control thread ended the ticks](known-c7-ticks-end.md) | fixed |
+| [The brake came too soon after a lease's late last command](known-5-last-tick-pair.md) | fixed |
+| [Ticks that were skipped with no witness (not reproduced)](ticks-skipped-with-no-witness.md) | not reproduced |
+| [With a drifting camera, a pause of 14 ms cost a tick](known-10-stall-costs-tick.md) | fixed |
+
+## Keys
+
+| note | status |
+| --- | --- |
+| [A cut keyring of 0.1.0 readmitted a revoked node, on a relay with no notes](cut-keyring-without-notes.md) | fixed |
+| [A failed `issue` counted as a new key](failed-issue-counts-as-new-key.md) | fixed |
+| [A handshake under way survived `retire`](retire-misses-dial-under-way.md) | fixed |
+| [A killed `leash keys` left drafts that hold secrets](killed-keys-leaves-drafts.md) | fixed |
+| [A node that shared a relay's name never used that relay](same-name-as-relay.md) | fixed |
+| [A relay that knew nothing vouched for keys, and for a retirement](silence-taken-for-consent.md) | fixed |
+| [A relay that was restored whole took a revoked key](relay-without-notes-takes-older-keyring.md) | fixed |
+| [A relay's pause and a restart gave a false doubled key](false-key-doubled.md) | fixed |
+| [A reload ended a node that was still starting](early-reload-ends-node.md) | fixed |
+| [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
+| [A restored relay took an order from a revoked operator](restored-relay-obeys-revoked-operator.md) | fixed |
+| [After the master was restored whole, `retire` locked out a newer node](whole-restore-locks-out-newer-node.md) | fixed |
+| [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
+| [Doubled packets make a relay say that a sound key is wrong](doubled-handshake-blames-key.md) | fixed |
+| [On a restored keyring, `retire` locked out the nodes that came after the backup](retire-overlooks-nodes-after-restore.md) | fixed |
+| [Reloading a large keyring braked the fleet](large-keyring-reload-brakes.md) | fixed |
+| [Reloading every key at once halved a fleet's speed for a second](all-keys-at-once-slow-fleet.md) | fixed |
+| [Replacing the secret handed the fleet to the stolen relay](retired-relay-keeps-steering.md) | fixed |
+| [Servers that shared a key pushed each other off in silence](two-servers-one-key.md) | fixed |
+| [Status and a watcher disagreed about revoked robots](revoked-two-verdicts.md) | fixed |
+| [Under the packaged service, a robot could not note its key](unit-cannot-note-taken-key.md) | fixed |
+| [`key_doubled` stood for an hour after both robots had signed off](key-doubled-outlasts-sign-off.md) | fixed |
+| [`leash keys` forgot its own last revocation](revoke-is-not-noted.md) | fixed |
+| [`leash keys` told the operator to update relays only](keys-advice-omits-archive.md) | fixed |
+| [`revoke` reported success on a restored keyring, and the robot drove on](revoke-misses-after-restore.md) | fixed |
+| [reload_key() failed after a change of directory](reload-key-after-chdir.md) | fixed |
+
+## Lab
+
+| note | status |
+| --- | --- |
+| [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
+| [A report charged almost nothing for robots that were down](dead-robots-cost-nothing.md) | replaced by [fault-costs.md](../fault-costs.md) |
+| [Capacity measured a fleet's start, and sampled faults of relays wrongly](capacity-cuts-warm-up.md) | fixed |
+| [Capacity misread three kinds of latency file](capacity-misreads-latencies.md) | fixed |
+| [One batch size over 64 made every batch's time pass for one frame's](capacity-batch-column.md) | fixed |
+| [The audit called a right command misattributed, on a tight and slowed curve](audit-magnifies-rounding-on-a-curve.md) | fixed |
+| [The audit excused a missed tick for a stall that must cost none](audit-excuses-short-stall.md) | fixed |
+| [The audit excused any close pair for a timer that was 0.4 ms late](audit-excuses-close-pair.md) | fixed |
+| [The audit passed over linked folders, and counted shared segments twice](audit-skips-linked-folders.md) | fixed |
+| [The audit passed short steps in an eased robot's stops, and after a freeze](audit-passes-unexplained-short-step.md) | fixed |
+| [The audit refused a brake step that only undid a lost rise](audit-refuses-an-undone-rise.md) | fixed |
+| [The audit refused a rightly shortened brake step on a base that reads stamps](audit-refuses-a-stamped-short-step.md) | fixed |
+| [The audit timed a stop by the next row, and not by the wheels](audit-times-rest-by-the-next-row.md) | fixed |
+| [The lab's radios and places misjudged some runs](radios-and-places.md) | fixed |
+| [The outside check gave an eased stop too much time to spare](outside-check-overrates-an-eases-slack.md) | fixed |
+| [The report misled about robots that share a process](crowds-mislead-the-report.md) | fixed |
+| [The search called some recoveries slow that were not](search-misjudged-recovery.md) | fixed |
+| [The search said that a hold was ignored, after it had been lifted](search-misses-a-lift-within-a-tick.md) | fixed |
+| [`leash capacity` gave the answer for 1,500 ms under the heading 500 ms](capacity-wrong-expiry.md) | fixed |
+| [`leash capacity` left a pool's one fast server out of its sample](capacity-drops-rare-server.md) | fixed |
+| [`leash capacity` left failed and slow calls out in silence](capacity-drops-calls.md) | fixed |
+| [`leash capacity` named one round trip, and answered for another](capacity-ignores-round-trip.md) | fixed |
+| [`leash capacity` read 1.250 ms as 1.25 ms](capacity-thousands-mark.md) | fixed |
+| [`leash capacity` read 17% low for pinned groups](capacity-low-for-pins.md) | fixed |
+
+## Library
+
+| note | status |
+| --- | --- |
+| [Programs started from a listener ignore SIGTERM](listener-children-ignore-signals.md) | open |
+| [A Notice that called the robot read freed memory](notice-reads-freed-robot.md) | fixed |
+| [A Python listener of over 3 s crashed the program's exit](slow-listener-crashes-exit.md) | fixed |
+| [A Robot in a global crashed in mid-brake at exit](global-robot-aborts-at-exit.md) | fixed |
+| [A Robot in a multiprocessing worker did not brake at its exit](no-brake-at-worker-exit.md) | fixed |
+| [A blocked Notice hung close() and the exit](blocked-notice-hangs-exit.md) | fixed |
+| [A clean exit did not repeat a last zero that was lost](last-zero-lost-at-exit.md) | fixed |
+| [A descriptor_base that was made before a fork never drove](base-made-before-fork.md) | fixed |
+| [A forked worker's Robot said nothing, if its parent had had one](forked-robot-is-mute.md) | fixed |
+| [A listener's exit() cut short the brake of another exit()](listener-exit-cuts-brake.md) | fixed |
+| [A paused ROS robot that was told to exit sent no zero and did not sign off](sigterm-after-pause-no-sign-off.md) | fixed |
+| [A second close() returned while the robot still drove](second-close-returns-early.md) | fixed |
+| [A slow error hook crashed a Python program's exit](slow-error-hook-crashes-exit.md) | fixed |
+| [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
+| [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
+| [exit() lost task ends, and hung if a listener called it](exit-and-listeners.md) | fixed |
+
+## Logs
+
+| note | status |
+| --- | --- |
+| [A board with another robot's key filed the first robot's last drive under the second](rekeyed-board-misfiles-log.md) | fixed |
+| [A boot that a restore cut short read as a power cut](restore-cuts-boot-short.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [A boot that was lost with its disk passed for no record](time-between-disks-is-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [A brake that did not reach rest had no cause](brief-brake-unnamed.md) | fixed |
+| [A clip could lack the very incident that it was kept for](clips-lose-the-incident.md) | fixed |
+| [A clip's write that never returns blocks the robot's exit](stuck-clip-blocks-exit.md) | fixed |
+| [A clock that had been ahead hid a lost boot](clock-ahead-hides-lost-boot.md) | fixed |
+| [A clock that was ahead in a disk's last boot hid the time between two disks](fast-clock-hides-disk-gap.md) | fixed |
+| [A clock that was put right in an outage hid that outage](corrected-clock-hides-outage.md) | fixed |
+| [A clock that was set forward while the bridge was down aged a saved hold](set-forward-while-down.md) | fixed |
+| [A copy of a driving robot's log said "no record" of what came after it](copy-answers-past-its-end.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [A crash 3 s after a task's `done` left no trace of it](done-lost-by-kill.md) | fixed |
+| [A crash lost a standing robot's last holds and instructions](crash-loses-standing-orders.md) | fixed |
+| [A finished route's stop was blamed on the next order](route-end-blamed.md) | fixed |
+| [A folder restored from the archive listed no candidates](restored-from-archive-drops-candidates.md) | fixed |
+| [A forked worker kept the log's lock](forked-child-keeps-log-lock.md) | fixed |
+| [A hold that was sent during a pause was lost behind images](hold-lost-behind-images.md) | fixed |
+| [A log in memory passed for durable](log-in-memory-passes-for-durable.md) | fixed |
+| [A log that was copied into a new archive folder read as damaged](hand-copied-log-reads-damaged.md) | fixed |
+| [A log whose oldest segment was emptied was called intact](emptied-oldest-intact.md) | fixed |
+| [A long disk outage erased its own cause](outage-erases-its-cause.md) | fixed |
+| [A long pause in a clean exit dropped the rest of the log](long-freeze-in-exit-loses-log-end.md) | fixed |
+| [A long task's goal image dropped out of the ring](goal-image-leaves-ring.md) | fixed |
+| [A new robot's cut call made the check of an archive fail](empty-archive-folder-fails-verify.md) | fixed |
+| [A parked robot's log missed a clock step for a minute](parked-clock-step-missed.md) | fixed |
+| [A printed time named the tick before it](printed-time-is-tick-before.md) | fixed |
+| [A pruned first boot of 0.3.0 was taken to follow a new disk's boot](old-boot-adopted-by-new-disk.md) | fixed |
+| [A remade log folder lost the speed limit and the overrun fault](restraints-lost-with-log-folder.md) | fixed |
+| [A restart can refill the budget for clips](restart-refills-clip-budget.md) | fixed |
+| [A restored backup made retention delete the newest records](restore-deletes-newest.md) | fixed |
+| [A restored or swapped disk made a sound archive read as damaged and out of order](restore-false-damage.md) | fixed |
+| [A robot stood for minutes after a spell of slow syncs](slow-disk-spell-outlasts.md) | fixed |
+| [A running robot did not resend what its archive had lost](archive-loss-not-resent.md) | fixed |
+| [A shorter second copy hid records](shorter-copy-hides-records.md) | fixed |
+| [A spare board put an archive out of order](spare-board-false-damage.md) | fixed |
+| [A start that wrote nothing made `log at` invent a repeated time](empty-boot-doubles-time.md) | fixed |
+| [A suspend counted toward `keep_days`](suspend-counts-as-running.md) | fixed |
+| [A wrong clock hid deleted drives and a lost boot](deleted-time-passes-for-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [After a board was copied in by hand, its archive took all later time for no record](hand-copy-ends-archive.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [After a freeze at rest, a stop's records were said to be deleted](stop-said-deleted.md) | fixed |
+| [After a new disk, drives that were pruned from the archive passed for no record](pruned-disk-passes-for-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [An archive that died before listing a segment said that the robot was killed there](unlisted-segment-ends-log.md) | fixed |
+| [An archive's open copy was trusted further than it went](open-copy-trusted-too-far.md) | fixed |
+| [An export of a whole archive stopped with no word](archive-export-ends-silently.md) | fixed |
+| [An unwritable log folder did not make the constructor throw](unwritable-folder-does-not-throw.md) | fixed |
+| [Any folder with a manifest lost its last candidates](retired-robot-loses-last-ticks.md) | fixed |
+| [At Python's exit, one robot drove on while another waited for its archive](robot-drives-on-while-another-closes.md) | fixed |
+| [At the end of an archive, `log at` ruled out what the robot really did](archive-end-false-candidates.md) | fixed |
+| [Damage that erased a step of the clock made a drive pass for no record](damage-hides-clock-step.md) | fixed |
+| [Damage to a boot's last segment passed for a power cut](last-segment-damage-hidden.md) | fixed |
+| [Damage to the newest boot's end read as a power cut](newest-boot-end-lost.md) | fixed |
+| [Every local user could read logs and images](logs-readable-by-all.md) | fixed |
+| [Just after a copy's end, `log at` said that a driving robot stood](copy-end-says-standing.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [Logs of 0.3.0 gained candidates that it could never have sent](old-logs-gain-candidates.md) | fixed |
+| [On a board with no battery clock, a lost boot passed as sound](unset-clock-hides-loss.md) | fixed |
+| [On a disk that was already full, the ring gave up nothing](full-disk-ring-keeps-all.md) | fixed |
+| [On a sound disk, a busy log dropped holds and speed limits](busy-log-drops-holds.md) | fixed |
+| [One failed read made the archive drop a sound manifest](one-read-error-forgets-manifest.md) | fixed |
+| [One unreadable file stopped all of a robot's archiving](archive-bad-sector-blocks-all.md) | fixed |
+| [Past frames never grew too old](past-frames-never-age.md) | fixed |
+| [Pruning a swapped board's segments of 0.3.0 read as damage](old-manifest-false-damage.md) | fixed |
+| [Pruning an archive after a restore and a swap read as damage](pruned-after-restore-reads-damaged.md) | fixed |
+| [Read errors after a power cut made a whole archive read as damaged](read-error-at-boot-damages-archive.md) | fixed |
+| [Readers ignored the good copy that the archive had confirmed](good-copy-ignored.md) | fixed |
+| [Retention deleted past a segment that it had to keep](rekeyed-retention-makes-gap.md) | fixed |
+| [Swapped boards still misled readers of an archive](spare-board-prune-false-damage.md) | fixed |
+| [The archive confirmed files that it had never synced](confirms-unsynced-copy.md) | fixed |
+| [The archive's default address failed without IPv6](archive-needs-ipv6.md) | fixed |
+| [The documented check of a sound archive failed](archive-notes-break-verify.md) | fixed |
+| [The image ring took the last room of a nearly full disk](ring-fills-last-room.md) | fixed |
+| [The log blamed the servers for a slow disk](slow-disk-blamed-in-log.md) | fixed |
+| [The manual gave a hundredth of what a card is sent](card-wear-understated.md) | fixed |
+| [Two clock steps in one segment hid the drive between them](clock-steps-hide-drive.md) | fixed |
+| [With no battery clock, a reboot struck real commands from the log](no-rtc-drops-candidates.md) | fixed |
+| [With no battery clock, disks read out of order](unset-clock-misorders-disks.md) | fixed |
+| [`--to` alone passed a deleted time as sound](to-alone-passes-deleted.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [`log at` blamed a relay that failed only after the stop](later-fault-blamed-for-stop.md) | fixed |
+| [`log at` blamed a stop on a fault that began just after it](later-fault-blamed.md) | fixed |
+| [`log at` blamed stops on what came later](eased-stop-wrong-cause.md) | fixed |
+| [`log at` called a halt by the odometry check a local stop](base-fault-called-local-stop.md) | fixed |
+| [`log at` said "no record" of a tick that may have been braking](candidates-outlast-the-index.md) | fixed |
+| [`log follow` went silent when the folder started again from 1](follow-goes-silent.md) | fixed |
+| [`verify` called a sound copy of a driving robot's log damaged](copy-of-driving-robot-damaged.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [`verify` cannot tell a swapped board's oldest segments from lost ones](swapped-board-pruned-early.md) | fixed |
+| [`verify` passed a region's archive without reading it](verify-passes-over-sites.md) | fixed |
+| [`verify` reported damage in sound folders that were in use](verify-races-archive.md) | fixed |
+
+## Models
+
+| note | status |
+| --- | --- |
+| [A slow spell left a wide server with a slot or two](slow-spell-narrows-server.md) | open |
+| [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | open |
+| [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
+| [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
+| [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
+| [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
+| [A rate limit took the server out of the pool, and its retries kept it out](gateway-limit-drops-slots.md) | fixed |
+| [A serial openpi model with two slots drove a quarter as far](handshake-hides-serial-model.md) | fixed |
+| [A server called its frozen model ready again](hung-model-rejoins.md) | fixed |
+| [A server that resumes from a pause serves frames that are long dead](paused-server-serves-dead-frames.md) | fixed |
+| [A server with no `[model.goal]` threw a task's goal away](goal-ignored-by-server.md) | fixed |
+| [A sideways speed drove as a turn rate](sideways-speed-drives-as-turn.md) | fixed |
+| [A slot limit that fell wrongly took 1,200 calls to rise](slot-limit-slow-to-rise.md) | fixed |
+| [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
+| [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
+| [A waypoint plan's first turn never drove](waypoints-turn-skipped.md) | fixed |
+| [After a reload under the same version, two middle rows could trade plans for a minute](middle-rows-traded.md) | fixed |
+| [An uncalled server kept a false version for ever](hot-reload-version-stale.md) | fixed |
+| [An unreadable KServe version drove, and was logged as JSON](kserve-version-misread.md) | fixed |
+| [Behind a proxy that queued a second connection, a model with no echo drove nobody](queued-connection-stalls-server.md) | fixed |
+| [Each TLS connection to a model read all the system's authorities](tls-reloads-authorities.md) | fixed |
+| [Millimetres of noise in waypoints swung a standing robot about](waypoints-noise-spins.md) | fixed |
+| [New weights drove under the version in an old connection's metadata](metadata-version-stale.md) | fixed |
+| [Noise moved a robot whose waypoints said "wait, and then go"](waypoints-wait-then-go-moves.md) | fixed |
+| [On a busy server, each frame waited for its connection](handshake-before-every-call.md) | fixed |
+| [One message too many gave each robot the previous request's answer](stray-message-shifts-answers.md) | fixed |
+| [One passing error in a warm-up turned the echo off](echo-lost-after-warm-up-error.md) | fixed |
+| [One short pause of a model cost its server all slots but one](model-pause-shrinks-server.md) | fixed |
+| [Reloads from a signal's handler](reloads-from-signals.md) | fixed |
+| [Some reported versions were logged as another](version-misread.md) | fixed |
+| [Sound models and robots were blamed or turned away](false-words-about-models.md) | fixed |
+| [Under a speed limit, a model was told steps that the robot did not drive](committed-steps-ignore-speed-limit.md) | fixed |
+| [With a 350 ms model, a waypoint path of 15 cm never drives](short-path-never-drives.md) | fixed |
+| [With a quick waypoint model and a long expiry, a robot weaved for ever](waypoints-weave-on-a-line.md) | fixed |
+| [`done` beside a plan of no steps never ended the task](done-without-steps-ignored.md) | fixed |
+| [`leash.serve` lost a row's `done`](done-lost-in-a-served-batch.md) | fixed |
+
+## Networks
+
+| note | status |
+| --- | --- |
+| [A Fast DDS node that was paused past its lease was never heard again](paused-node-never-heard-again.md) | fixed |
+| [A busy link to a server stayed narrow once its path grew longer](longer-path-freezes-window.md) | fixed |
+| [A few quick calls on a far server slowed the fleet](quick-call-forgets-far-path.md) | fixed |
+| [A large frame or goal image never arrives](large-image-never-arrives.md) | fixed |
+| [A line that lost 0.1% of its packets often got no parity](light-loss-gets-no-parity.md) | fixed |
+| [A lone relay's restart cost up to 2.19 s](lone-relay-restart.md) | fixed |
+| [A name lookup of over 1.3 s meant no link, ever, and no message](slow-name-lookup.md) | fixed |
+| [A relay whose port was blocked passed for well](new-port-hides-cut-off-relay.md) | fixed |
+| [A short, slow waypoint path never drove](slow-short-path-stands.md) | fixed |
+| [A speed limit that jittered at 5 Hz stopped the robot every two seconds](slow-jitter-stops-robot.md) | fixed |
+| [A window missed a loss in a boot's last segment](window-misses-loss-behind-lost-anchor.md) | fixed |
+| [A window over a lost stretch passed as sound](window-misses-loss.md) | fixed |
+| [A zero-padded IPv4 address was read as octal](padded-address-read-as-octal.md) | fixed |
+| [Addresses of long-gone relays crowded out the live one](dead-addresses-delay-redial.md) | fixed |
+| [Large frames came too late on a long path with a short queue](large-frames-late-on-long-path.md) | fixed |
+| [Loss that came in short runs throttled the link to a server](brief-losses-throttle-a-server.md) | fixed |
+| [On a round trip of over 300 ms, a robot could never link](long-path-never-links.md) | fixed |
+| [Only one address of a name was ever used](one-name-for-all-relays.md) | fixed |
+| [Parts stand robots that bursts would have driven](narrowed-window-outlasts-fault.md) | fixed |
+| [Relays that share one `address` never dial each other](relays-share-one-address.md) | fixed |
+| [Robots jam a slow radio with their own frames](radio-dip-jams-fleet.md) | fixed |
+| [Robots stayed with the old relay after its replacement took its host name](replacement-under-same-name.md) | fixed |
+
+## Orders
+
+| note | status |
+| --- | --- |
+| [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
+| [A base that subscribed again at once got full speed](restarted-base-gets-full-speed.md) | fixed |
+| [A cancel that carried the task's instruction was ignored](cancel-with-instruction-ignored.md) | fixed |
+| [A clock that was ahead hid an outage](clock-ahead-hides-outage.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A delayed task dropped a later one that was queued](older-task-drops-later-queued-task.md) | fixed |
+| [A delayed task replaced a later one whose clock was behind](older-task-replaces-slow-clocks-task.md) | fixed |
+| [A dispatcher's repeats ended a park after a restart](repeated-route-ends-park-after-restart.md) | fixed |
+| [A forked child delays the news of a robot's death](forked-child-delays-last-will.md) | fixed |
+| [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
+| [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
+| [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
+| [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
+| [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
+| [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
+| [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
+| [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
+| [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
+| [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
+| [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
+| [A release that the radio delayed lifted a later stop](delayed-release-undoes-later-stop.md) | fixed |
+| [A release that was left running lifted a stop after DDS restarted](release-outlives-new-readers.md) | fixed |
+| [A release that was left running undid a later stop](repeated-release-undoes-stop.md) | fixed |
+| [A remade log folder forgot the speed limit](remade-folder-forgets-limit.md) | fixed |
+| [A remote listener and a stalled radio froze the bridge](stalled-radio-freezes-bridge.md) | fixed |
+| [A remote stop node could hide a radio's queue, or be missed for its clock](wrong-clock-hides-stop-nodes-queue.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A repeated stop by hand passed for a dead stop node's successor](hand-stop-waives-dead-scanner.md) | fixed |
+| [A replacement with `"after": null` was refused, and the old task drove on](null-after-drives-on.md) | fixed |
+| [A restart lifted a hold in C++ and Python](restart-lifts-library-hold.md) | fixed |
+| [A restarted base got a jump if odometry had a node of its own](restarted-base-with-separate-odometry.md) | fixed |
+| [A restored backup made the limit zero](restore-zeroes-limit.md) | fixed |
+| [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
+| [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
+| [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
+| [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A stop by `ros2 topic pub --once` could be lost](stop-once-can-be-lost.md) | fixed |
+| [A stop by hand that repeated was not saved](repeated-hand-stop-not-saved.md) | fixed |
+| [A stop node that repeated under a lease was never missed when it hung](leased-repeater-never-missed.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A stop node that was respawned at once held the robot for good](respawned-stop-node-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A stop source that came back took a dead one's place](waived-source-replaces-dead-one.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A stop waited for the timeout of a base that reported a command late](stop-ignored-after-late-hand-on.md) | fixed |
+| [A task that the radio delayed ended a later park](delayed-task-ends-later-park.md) | fixed |
+| [A task that was put `first` did not count as an order](first-task-is-not-an-order.md) | fixed |
+| [A task that was queued after an old park ended a later one](task-after-own-park-ends-later-park.md) | fixed |
+| [A task that was sent again ended its own dispatcher's later park](resent-task-ends-own-later-park.md) | fixed |
+| [A vehicle drove past the end of its base](vehicle-drives-past-its-base.md) | fixed |
+| [A word that changed during an outage lifted a later order](repeat-after-outage-lifts-later-order.md) | fixed |
+| [After 256 commands, a restart brought back the oldest latched instruction](old-instruction-back-after-256-commands.md) | fixed |
+| [After a crash, a limit's own publisher could not lift it](lift-ignored-after-crash.md) | fixed |
+| [After a crash, a repeated hold could become a stop by hand](hold-becomes-hand-stop-after-crash.md) | fixed |
+| [After a misspelt pin, the corrected one was ignored without a word](pin-after-typo-ignored.md) | fixed |
+| [After a move or a restore, the saved limit was late or zero](limit-unsaved-after-move.md) | fixed |
+| [After a restart, a dropped task came back over a later instruction](restart-older-task-beats-later-order.md) | fixed |
+| [After a restart, a park button's first press was ignored](park-ignored-after-restart.md) | fixed |
+| [After a restart, an older instruction ended a later park](older-instruction-ends-park-after-restart.md) | fixed |
+| [After a skipped tick, no stop reached a base that only knows a timeout](stop-ignored-after-skip.md) | fixed |
+| [After a step back and a restart, a node's old order ended its own later park](step-and-restart-end-own-nodes-park.md) | fixed |
+| [After a step back, the robot's own dispatcher was refused for a minute](step-back-refuses-tasks.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [After rediscovery, a publisher's older message replaced its last](older-latched-order-wins.md) | fixed |
+| [After the wall clock stepped back, a leased stop node's death went unseen](clock-step-hides-dead-stop-node.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
+| [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [An order that waited in a queue for over 5 s lifted a later hold or stop](queued-order-counts-as-fresh.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
+| [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
+| [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
+| [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
+| [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
+| [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [One `without` could outlast a restart](first-waiver-outlasts-restart.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [One early stamp stalled the robot for a minute and a half](one-early-stamp-stalls-ros.md) | fixed |
+| [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
+| [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [One waiver could forget a stop source for good](one-waiver-forgets-stop-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
+| [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
+| [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
+| [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
+| [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
+| [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
+| [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
+| [With a restart and a wrong clock, an older instruction ended a later park](restart-forgets-clock-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [With a restart in the outage, a repeater's older false lifted a later hold](outage-and-restart-lift-later-hold.md) | fixed |
+| [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
+| [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
+
+## Pacing
+
+| note | status |
+| --- | --- |
+| [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | open |
+| [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
+| [Older reports of robots that starved](old-pacing-faults.md) | open |
+| [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
+| [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
+| [A priority of 1e-50 got the key's whole weight](tiny-priority.md) | fixed |
+| [A robot whose instruction often changed never got a turn](new-instruction-loses-place.md) | fixed |
+| [Heavy robots got 0.85 of their share](heavy-robots-short-of-share.md) | fixed |
+| [One faster server, added to a short pool, made the fleet drive less far](faster-server-slows-fleet.md) | fixed |
+| [One pinned robot took a small pool from every other steering relay](one-pin-starves-other-cell.md) | fixed |
+| [One robot at a partitioned relay kept the only slot](one-robot-keeps-last-slot.md) | fixed |
+| [With plans shorter than the expiry, a robot stopped after every plan](plan-shorter-than-expiry.md) | fixed |
+| [With two steering relays, robots took turns while most slots idled](split-site-lends-by-weight.md) | fixed |
+
+## Radio
+
+| note | status |
+| --- | --- |
+| [A fleet stands for 7 to 14 s after a spell of heavy loss](loss-taken-for-a-jam.md) | fixed |
+| [A lone robot was called short of air](lone-robot-is-short-of-air.md) | fixed |
+| [A radio that could not send passed for well](mute-radio-passes-for-well.md) | fixed |
+| [Handshakes keep a swamped cell full](handshakes-swamp-a-cell.md) | fixed |
+| [Robots crawl on a shared radio that is over half full](crowded-radio-slows-robots.md) | fixed |
+
+## Relay
+
+| note | status |
+| --- | --- |
+| [A fleet stood for 7 s after its hold was lifted](lifted-hold-swamps-relay.md) | fixed |
+| [A path that grew too long was put down to the model](long-path-blamed-on-model.md) | fixed |
+| [A relay aborted when it woke from a pause of over an hour](relay-aborts-after-long-pause.md) | fixed |
+| [A relay that shed turns left a radio jammed](shedding-relay-misses-a-jam.md) | fixed |
+| [A second relay's robots wait on a small batching server](second-relay-waits-for-a-batching-slot.md) | fixed |
+| [Useless servers made a short pool ride smoothly](useless-servers-made-the-ride-smooth.md) | fixed |
+
+## Relay choice
+
+| note | status |
+| --- | --- |
+| [A robot crawls at a relay whose requests reach the servers late](queued-requests-hold-robot.md) | open |
+| [A robot stayed with a relay that heard only broken servers](stays-with-broken-servers.md) | open |
+| [A takeover is slow on a radio with much jitter](slow-takeover-under-jitter.md) | open |
+| [Robots do not return to a relay of 0.4.0 that was slow](slow-old-relay-is-never-retried.md) | open |
+| [A fleet that reached only the fifth relay stood for good](poor-reserve-never-gets-servers.md) | fixed |
+| [A full link to a server stood the fleet, and moved it back and forth](full-server-link-moves-fleet.md) | fixed |
+| [A poorly served relay sent its robots to one that they could not use](poor-relay-traps-robots.md) | fixed |
+| [A real fleet faltered three seconds after a failover](falter-after-a-cut.md) | fixed |
+| [A robot crawls at a relay that its frames reach late](queued-frames-hold-robot.md) | fixed |
+| [A robot stayed with a relay whose path lost most, but not all, of its frames](trickle-of-parts-holds-robot.md) | fixed |
+| [A robot that reached only a fifth relay stood for good](stray-robot-at-far-reserve.md) | fixed |
+| [A robot's own frames made its relay lose the race](own-frame-loses-the-race.md) | fixed |
+| [A slow radio moved its robot to a nearer, worse relay](nearer-relay-wins-race-of-frames.md) | fixed |
+| [After a relay's short pause, robots stayed 30 s with one that had no server for them](backoff-beats-no-servers.md) | fixed |
+| [After a slow spell, robots stay with a relay that hears far fewer slots](standby-keeps-stale-pace.md) | fixed |
+| [After a slow spell, robots stood for 32 s at a relay whose servers were too late](slow-spell-strands-at-poorly-served-relay.md) | fixed |
+| [Random loss on a robot's radio moves it now and then](lossy-radio-moves-robots.md) | fixed |
+| [Robots never found the third relay, which had the pool](third-relay-has-the-servers.md) | fixed |
+| [Robots stay with a relay whose path loses every frame](relay-that-loses-frames-is-kept.md) | fixed |
+| [Robots stayed with a poorly served relay if the standby was a little further from them](slightly-further-standby-is-never-taken.md) | fixed |
+| [Robots stayed with a relay whose path to the servers was slow or lossy](slow-path-to-servers.md) | fixed |
+| [Three old faults of relays and links that no longer show](old-placement-faults.md) | fixed |
+| [With distant servers, a restarted standby took the fleet](returning-relay-takes-fleet.md) | fixed |
+
+## Sites
+
+| note | status |
+| --- | --- |
+| [A relay that lies passes its site's cap](lying-relay-passes-its-cap.md) | open |
+| [A region's status called an unseen site well, and blamed the wrong things](region-status-misleads.md) | fixed |
+| [A site borrowed slots of a version that its robots could not use](site-borrows-useless-version.md) | fixed |
+| [A site's relays never met, and the region's status did not say so](site-relays-never-meet.md) | fixed |
+| [A small site stayed on one far slot, while smaller sites kept two](small-site-keeps-one-slot.md) | fixed, but for a site with one near and one far slot |
+| [Revoking a shared key did less or more than it said](shared-key-revoked-in-part.md) | fixed |
+
+## Status
+
+| note | status |
+| --- | --- |
+| [A clean exit that no relay heard was called a death](farewell-unheard.md) | fixed |
+| [A failover reset a local stop's age](failover-resets-stop-age.md) | fixed |
+| [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
+| [A model that failed every call, or hung while idle, counted as well](ready-while-failing.md) | fixed |
+| [A parked robot stayed creeping](parked-robot-creeps.md) | fixed |
+| [A pause cut exit() short](pause-cuts-exit-short.md) | fixed |
+| [A relay that was cut off while a server drained missed it for an hour](cut-off-relay-misses-drained-server.md) | fixed |
+| [A relay's restart made the watcher forget dead nodes](watcher-forgets-the-dead.md) | fixed |
+| [A robot in a crash loop was well](crash-loop-is-well.md) | fixed |
+| [A robot on its fallback hid its low disk](one-trouble-hides-another.md) | fixed |
+| [A robot that came back to a relay brought old telemetry](stale-after-return.md) | fixed |
+| [A robot that drove in circles was still called halted](circling-robot-stays-halted.md) | fixed |
+| [A robot that signed off during a halt stayed a warning](signed-off-robot-halted.md) | fixed |
+| [A robot whose base blocked was driving under a green verdict](blocked-send-is-driving.md) | fixed |
+| [A robot with jammed wheels raised no alert](jammed-robot-no-alert.md) | fixed |
+| [A robot with no plans was well for a minute, and never had a cause](no-plans-no-cause.md) | fixed |
+| [A robot's last 30 s held 3 s](timeline-holds-3-s.md) | fixed |
+| [A server that drained while a relay was paused was called dead](drain-during-pause-is-a-death.md) | fixed |
+| [A server that went back to 0.3.0 counted as drained for good](rolled-back-server-stays-drained.md) | fixed |
+| [A server whose requests were lost was never blamed](lost-requests-never-blamed.md) | fixed |
+| [A silent name server froze a watcher on its last verdict](dns-freezes-watcher.md) | fixed |
+| [A tapped robot was covered by its own panel](panel-covers-tapped-robot.md) | fixed |
+| [A watcher never asked a relay at its new address](watcher-loses-moved-relay.md) | fixed |
+| [After a relay's outage, driving robots were called unheard](relay-remembers-returned-robots.md) | fixed |
+| [An ample pool was called short after a slow spell](ample-pool-called-short.md) | fixed |
+| [An exception in a status page would end the relay](exception-in-status-ends-relay.md) | fixed |
+| [Every robot stood, and the verdict was well](stands-while-well.md) | fixed |
+| [Given one name for all relays, status took only the first to answer](status-sees-one-relay-of-a-name.md) | fixed |
+| [Holds were counted as local stops](holds-counted-as-local-stops.md) | fixed |
+| [Late commands never reached status or the alert](late-commands-uncounted.md) | fixed |
+| [On a swamped cell, status called sound servers too slow](swamped-cell-blames-servers.md) | fixed |
+| [One lost datagram made a server's clean stop a fault](lost-drain-is-a-death.md) | fixed |
+| [Parked robots made a fault a warning](parked-robots-dilute-fault.md) | fixed |
+| [Releasing a local stop gave a false stall](stalled-after-stop.md) | fixed |
+| [Robots with a late camera crawled under a green verdict](late-camera-crawl.md) | fixed |
+| [Short holds turned a fleet with no plans green](holds-hide-no-plans.md) | fixed |
+| [Small false answers of status](status-leads.md) | fixed |
+| [Some dropped packets were in no metric](drops-in-no-metric.md) | fixed |
+| [Sound servers were blamed beside nodes of 0.4.0](sound-servers-blamed-beside-old-nodes.md) | fixed |
+| [Status misjudged model versions](versions-misjudged.md) | fixed |
+| [Status missed 97% of a model's late calls](late-calls-uncounted.md) | fixed |
+| [Status said things that it had not measured](status-false-words.md) | fixed |
+| [Status through a watcher exited with 5 when no relay answered](status-through-watcher-exit.md) | fixed |
+| [Status was green while robots crawled](crawl-is-green.md) | fixed |
+| [The header said false things while a fault began or ended](false-words-in-a-fault.md) | fixed |
+| [The missed-ticks alert came back after a lost scrape](missed-ticks-alert-returns.md) | fixed |
+| [The pool's line gave a wrong count when one version was short](short-version-wrong-advice.md) | fixed |
+| [The verdict can stay green when half of the answers are late](half-late-answers-stay-green.md) | fixed |
+| [Two relays with one name hid half of the fleet](two-relays-one-name.md) | fixed |
+| [With a slowed model, status flapped to well while robots crawled](crawl-flaps-to-well.md) | fixed, with [half-late-answers-stay-green.md](half-late-answers-stay-green.md) |
+
+`tools/journal-index.py` writes this page. Under its title, each note has a line such as
+`Area: guard. Status: current.`

@@ -1,0 +1,98 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/try.h"
+#include "cli/keys/commands.h"
+
+namespace leash::cli::keys {
+namespace {
+
+// `newest` may be a key for other sites alone. False if that revoked nothing.
+bool revoke_older_keys(io::Keyring::Node& node, std::uint32_t newest) {
+  const bool superseded = is_shared(node) && node.issued < newest;
+  const std::uint32_t last = node.issued - (superseded ? 0 : 1);
+  return std::exchange(node.revoked, std::max(node.revoked, last)) < last;
+}
+
+Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
+                               const std::string& name) {
+  const io::Keyring::Node* known = newest_entry(keyrings, name);
+  if (known == nullptr) {
+    return fail(
+        "{} has issued no key to {}; `leash keys list` shows the names. If the keyring is a "
+        "backup from before that node, issue it a key, and then revoke all of its keys",
+        arguments.keyring.string(), name);
+  }
+  bool any = false;
+  std::vector<std::string> owners;
+  std::vector<std::string> sites;
+  std::string rest;
+  for (auto& [file, keyring] : keyrings) {
+    // A keyring that was restored with no note lacks the node, and its relays still take the key.
+    if (known->sharing == io::Sharing::kAllSites && !keyring.nodes.contains(name)) {
+      (keyring.nodes[name] = *known).secret_id = io::secret_id(keyring.secrets.back());
+    }
+    const auto found = keyring.nodes.find(name);
+    if (found == keyring.nodes.end()) continue;
+    if (is_shared(*known) && !is_shared(found->second)) {
+      if (found->second.revoked >= found->second.issued) continue;
+      rest +=
+          fmt::format("{} also has a {} of its own, which still works. To revoke it, name {}.\n",
+                      keyring.site.name, name, file.string());
+      continue;
+    }
+    sites.push_back(keyring.site.name);
+    if (!is_shared(found->second)) owners.push_back(file.string());
+    if (arguments.keep_newest) {
+      any |= revoke_older_keys(found->second, known->issued);
+    } else {
+      io::revoke_all_keys(found->second, date_s());
+    }
+  }
+  if (owners.size() > 1) {
+    return fail("several sites have a {} of their own; name one keyring: {}", name,
+                fmt::join(owners, " or "));
+  }
+  const std::string where = is_shared(*known) ? fmt::format(" at {}", fmt::join(sites, ", ")) : "";
+  if (is_shared(*known) && !fs::is_directory(arguments.keyring)) {
+    rest = fmt::format(
+        "Other sites may still take {}. To revoke it at all of them, name the folder of their "
+        "keyrings.\n",
+        name);
+  }
+  if (!arguments.keep_newest)
+    return fmt::format("Revoked every key of {}{}.\n{}", name, where, rest);
+  if (any) {
+    return fmt::format("Revoked {} up to generation {}{}.\n{}", name, known->issued - 1, where,
+                       rest);
+  }
+  return fmt::format(
+      "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "
+      "backup, issue another key, and revoke again.\n{}",
+      name, rest);
+}
+
+}  // namespace
+
+Result<> revoke(const Arguments& arguments, Keyrings keyrings) {
+  std::string done;
+  for (const std::string& name : arguments.names)
+    done += TRY(revoke_one(arguments, keyrings, name));
+  if (!fs::is_directory(arguments.keyring)) {
+    return save(arguments.keyring, keyrings.front().keyring, done.append(kPassItOn));
+  }
+  for (const io::KeyringFile& site : keyrings) {
+    const auto is_listed = [&](const std::string& name) {
+      return site.keyring.nodes.contains(name);
+    };
+    if (std::ranges::none_of(arguments.names, is_listed)) continue;
+    TRY(save(site.file, site.keyring, fmt::format("Wrote {}.", site.file.string())));
+  }
+  fmt::print("{}Copy each of those to its site's relays and to the archive, and reload them.\n",
+             done);
+  return {};
+}
+
+}  // namespace leash::cli::keys

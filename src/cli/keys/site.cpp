@@ -1,0 +1,69 @@
+// What a keyring says of its site and its nodes.
+#include <fmt/format.h>
+
+#include <cstdio>
+
+#include "base/try.h"
+#include "cli/keys/commands.h"
+#include "io/net/address.h"
+#include "keys/key_files.h"
+
+namespace leash::cli::keys {
+namespace {
+
+std::string describe(const wire::Site& site) {
+  const bool capped = site.max_slots < wire::kMostSiteSlots;
+  return fmt::format("Site {}, at {}. Shared slots: {} planned, {} reserved, {}.", site.name,
+                     fmt::join(site.relays, ", "), site.planned_slots, site.reserved_slots,
+                     capped ? fmt::format("{} at most", site.max_slots) : "no cap");
+}
+
+void list_one(const io::Keyring& keyring) {
+  if (!keyring.site.name.empty()) fmt::print("{}\n", describe(keyring.site));
+  constexpr std::string_view kRow = "{:<24} {:<7} {:>7} {:>11}  {}\n";
+  fmt::print(kRow, "NAME", "ROLE", "WEIGHT", "GENERATION", "STATE");
+  const std::uint32_t newest = io::secret_id(keyring.secrets.back());
+  for (const auto& [name, node] : keyring.nodes) {
+    if (io::is_retired_secret(name)) continue;
+    std::string state = node.secret_id == newest ? "valid" : "valid, from an old secret";
+    if (node.revoked < node.issued - 1) state += "; older keys are not revoked";
+    if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
+      state = node.revoked >= node.issued ? "revoked" : "from a retired secret";
+    }
+    if (is_shared(node)) state += "; shared between sites";
+    fmt::print(kRow, name, io::to_string(node.role), node.weight, node.issued, state);
+  }
+  std::fflush(stdout);
+  fmt::print(stderr, "The keyring's digest is {}.\n", io::digest(keyring));
+}
+
+}  // namespace
+
+Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
+  wire::Site& site = keyring.site;
+  if (site.name.empty() && (arguments.relays.empty() || !arguments.planned_slots)) {
+    return fail(
+        "a new site needs --relay HOST:PORT, and --planned-slots: the slots of shared "
+        "servers that it needs at its peak");
+  }
+  if (site.name.empty()) site.name = arguments.keyring.stem();
+  site.name = arguments.site_name.value_or(site.name);
+  for (const std::string& address : arguments.relays) TRY(io::split_address(address));
+  if (!arguments.relays.empty()) site.relays = arguments.relays;
+  site.planned_slots = arguments.planned_slots.value_or(site.planned_slots);
+  site.reserved_slots = arguments.reserved_slots.value_or(site.reserved_slots);
+  site.max_slots = arguments.max_slots.value_or(site.max_slots);
+  TRY(io::check_site(site));
+  return save(arguments.keyring, keyring,
+              describe(site) +
+                  "\nShared servers and operators learn of this from their keys, so "
+                  "issue and install those anew.\nFor `leash status` to show it, install this "
+                  "keyring at its site.");
+}
+
+Result<> list(const Arguments& /*arguments*/, const Keyrings& keyrings) {
+  for (const auto& [file, keyring] : keyrings) list_one(keyring);
+  return {};
+}
+
+}  // namespace leash::cli::keys

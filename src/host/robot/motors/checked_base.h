@@ -1,0 +1,64 @@
+// A base that is under the robot's speed limit, and that holds the robot, as a local stop does,
+// when its odometry does not follow its commands.
+#pragma once
+
+#include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <mutex>
+
+#include "host/robot/motors/following_check.h"
+#include "host/robot/motors/motor_base.h"
+#include "host/robot/motors/restraints.h"
+#include "io/clock.h"
+
+namespace leash::host {
+
+class CheckedBase final : public MotorBase {
+ public:
+  CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance,
+              Restraints& restraints, const std::string& how_to_clear_fault);
+
+  // Any thread but the tick thread may make these two. Until it has odometry, nothing is checked.
+  void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
+  void clear_fault() {
+    overran_.set(false);
+    stops_slowly_.set(false);
+  }
+  // Oldest first. For one thread.
+  bool take_timed_stop(robot::TimedStop& stop) { return timed_stops_.pop(stop); }
+  // Counts a change of the models that may plan. From any thread.
+  std::uint32_t add_pin() { return ++pins_; }
+  // When the last command was decided, if it was zero and the base at rest. From any thread.
+  [[nodiscard]] std::optional<Instant> rested_at() const {
+    const Instant time = rested_at_;
+    return time == kNever ? std::nullopt : std::optional(time);
+  }
+
+  guard::Senses sense() override;
+  log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
+  void send(const guard::Command& command) override;
+  std::optional<Instant> left_at() override { return base_.left_at(); }
+
+ private:
+  struct Reading {
+    Instant measured;
+    double linear_m_s = 0;
+    double angular_rad_s = 0;
+  };
+
+  const io::Clock& clock_;
+  MotorBase& base_;
+  Restraints& restraints_;
+  Restraints::Flag& overran_;
+  Restraints::Flag& stops_slowly_;
+  FollowingCheck check_;
+  std::atomic<std::uint32_t> pins_ = 0;
+  Instant seen_at_rest_ = kNever;  // By the last sense().
+  std::atomic<Instant> rested_at_ = kNever;
+  std::mutex adding_;
+  boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
+  boost::lockfree::spsc_queue<robot::TimedStop, boost::lockfree::capacity<16>> timed_stops_;
+  std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
+};
+
+}  // namespace leash::host

@@ -1,0 +1,98 @@
+// Compares the distance that a base measures with the distance that it was told to cover.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "guard/limits.h"
+#include "host/robot/motors/stop_timer.h"
+#include "log/record.pb.h"
+
+namespace leash::host {
+
+// On each axis, a base may run a tenth faster than the fastest command of the last `lag`, or half
+// as fast as the slowest, give or take `noise`: loads, floors and skidding turns slow every base.
+// What it covers outside that band is summed for as long as the sum is positive, so a coarse
+// encoder's bursts and gaps cancel. No call allocates.
+class FollowingCheck {
+ public:
+  explicit FollowingCheck(OdometryTolerance tolerance) : tolerance_(tolerance), stops_(tolerance) {}
+
+  // Both in order of time.
+  void on_command(Instant sent, Velocity velocity, guard::Source source);
+  void on_odometry(Instant measured, double linear_m_s, double angular_rad_s);
+
+  // True once after the base has overrun its commands. It cannot be relied on to stop.
+  bool take_overrun();
+  // Likewise, after it has stopped too slowly.
+  bool take_slow_stops() { return stops_.take_alarm(); }
+  std::optional<robot::TimedStop> take_stop() { return stops_.take_stop(); }
+  // It has lately been blocked, pushed or deaf, and will be tried again from rest.
+  [[nodiscard]] bool astray(Instant now) const { return now < held_until_; }
+  // It has given odometry, but has since driven for a second with none that could be judged.
+  [[nodiscard]] bool unwatched() const;
+
+  static constexpr Duration kMaxLag = 1s;
+
+ private:
+  struct Sent {
+    Instant at = Instant::min();
+    Velocity velocity;
+  };
+  // The commands that a reading may show.
+  struct Span {
+    Velocity low;
+    Velocity high;
+    bool unbroken = true;  // Otherwise the base was left to stop by itself.
+
+    void include(Velocity velocity);
+  };
+  // One reading, forward or backward on one axis, in m/s or rad/s.
+  struct Step {
+    Instant at;
+    double seconds = 0;
+    double speed = 0;
+    double low = 0;
+    double high = 0;
+    double noise = 0;
+  };
+  // Distance in one direction beyond the band.
+  struct Excess {
+    double sum = 0;
+    Instant since;
+    Instant growing_since = kNever;
+    // True if it is too much.
+    bool add(const Step& step, Duration lag);
+  };
+  // Distance in one direction short of the band.
+  struct Shortfall {
+    double sum = 0;
+    double asked = 0;
+    Instant since;
+    bool add(const Step& step);
+  };
+
+  [[nodiscard]] std::optional<Span> commands_before(Instant time) const;
+  [[nodiscard]] bool blames_the_base(Instant since) const;
+
+  OdometryTolerance tolerance_;
+  StopTimer stops_;
+  std::array<Sent, 2 * kMaxLag / kTickPeriod> sent_{};  // A ring.
+  std::size_t next_ = 0;
+  std::array<Excess, 4> excess_{};  // Forward, backward, left and right.
+  std::array<Shortfall, 4> shortfall_{};
+  std::optional<Instant> measured_at_;
+  Span last_told_;                            // That the last reading was judged by.
+  Span before_gap_;                           // The same, before the last gap in the readings,
+  Instant gap_shows_until_ = Instant::min();  // and until when they may still show it.
+  Instant driven_at_ = Instant::min();        // The last command that was not zero.
+  Instant still_at_ = Instant::min();         // The last reading of rest.
+  Instant blocked_at_ = Instant::min();       // The last of those that should have shown motion.
+  Instant held_until_ = Instant::min();
+  bool overran_ = false;
+  std::optional<std::int64_t> unwatched_commands_;  // Those that moved it. None before any reading.
+};
+
+}  // namespace leash::host

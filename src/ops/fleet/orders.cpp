@@ -1,0 +1,175 @@
+#include "ops/fleet/orders.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "orders/order.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr int kDisobedientNamed = 10;
+constexpr std::uint64_t kCatchesUpWithinMs = 5000;
+
+struct InForce {
+  const wire::Order* order = nullptr;
+  std::size_t obeying = 0;
+  std::vector<std::string> others;
+  std::set<std::string> lacking;  // Relays that steer without it.
+};
+
+// A relay says nothing of an order that it lacks, so its robots are counted here.
+void add_robots_of_lacking_relays(const Overview& fleet, InForce& one) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    const wire::Telemetry& told = robot.state.telemetry();
+    if (one.lacking.contains(robot.relay) && !robot.state.has_sign_off() &&
+        orders::selects(*one.order, name) &&
+        orders::reaches(*one.order, orders::position_in(std::array{told.x_m(), told.y_m()}))) {
+      one.others.push_back(as_text(name));
+    }
+  }
+}
+
+std::vector<InForce> in_force(const Overview& fleet) {
+  std::map<std::string, InForce> by_id;
+  std::set<std::string> steering;
+  for (const RelayState& relay : fleet.states.relays()) {
+    if (!relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) steering.insert(relay.name());
+  }
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const wire::Order& order : relay.orders()) {
+      InForce& one = by_id[orders::id_text(order)];
+      if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
+      one.lacking.erase(relay.name());
+    }
+  }
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (robot.state.has_sign_off()) continue;
+    for (const std::string& id : robot.state.obeys()) ++by_id[id].obeying;
+    for (const std::string& id : robot.state.disobeys()) by_id[id].others.push_back(as_text(name));
+  }
+  std::vector<InForce> all;
+  for (InForce& one : std::views::values(by_id)) {
+    if (!one.lacking.empty()) add_robots_of_lacking_relays(fleet, one);
+    if (one.order != nullptr) all.push_back(std::move(one));
+  }
+  std::ranges::stable_sort(all, {},
+                           [](const InForce& one) { return one.order->given().unix_ms(); });
+  return all;
+}
+
+std::string first_of(const std::vector<std::string>& names) {
+  return fmt::format("{}{}", fmt::join(std::views::take(names, kDisobedientNamed), ", "),
+                     names.size() > kDisobedientNamed ? " and more" : "");
+}
+
+}  // namespace
+
+void add_orders(const relay::OrdersView& orders, RelayState& state) {
+  state.mutable_orders()->Add(orders.in_force.begin(), orders.in_force.end());
+  state.set_catching_up(orders.catching_up);
+  state.mutable_awaited()->Add(orders.awaited.begin(), orders.awaited.end());
+  state.set_orders_unsaved(orders.disk_trouble);
+}
+
+Json orders_json(const Overview& fleet) {
+  Json list = Json::array();
+  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
+    list.push_back({{"id", orders::id_text(*order)},
+                    {"verb", orders::verb_of(*order)},
+                    {"what", as_text(orders::describe_action(*order))},
+                    {"whom", as_text(orders::describe_robots(*order))},
+                    {"site", as_text(order->robots().site())},
+                    {"by", as_text(order->given().by())},
+                    {"why", as_text(order->given().why())},
+                    {"unix_s", order->given().unix_ms() / 1000},
+                    {"area", order->robots().area()},
+                    {"obeying", obeying},
+                    {"not_obeying", others.size()}});
+  }
+  return list;
+}
+
+Json orders_json(const Region& region) {
+  Json all = Json::array();
+  for (const SiteSums& site : region.sites()) {
+    for (const Json& order : orders_json(*site.fleet)) {
+      const auto known = std::find_if(all.begin(), all.end(),
+                                      [&](const Json& one) { return one["id"] == order["id"]; });
+      if (known == all.end()) {
+        all.emplace_back(order)["in_force_at"].push_back(site.name);
+        continue;
+      }
+      (*known)["in_force_at"].push_back(site.name);
+      for (const char* count : {"obeying", "not_obeying"}) {
+        (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
+      }
+    }
+  }
+  for (Json& order : all) {
+    const std::set<std::string> sites = order["in_force_at"];
+    if (sites.size() == region.sites().size() || !order["site"].get<std::string>().empty())
+      continue;
+    order["whom"] =
+        fmt::format("{}, but ONLY at {}", order["whom"].get<std::string>(), fmt::join(sites, ", "));
+  }
+  return all;
+}
+
+std::string orders_text(const Json& orders) {
+  std::string text;
+  for (const Json& order : orders) {
+    const auto word = [&](const char* key) { return order[key].get<std::string>(); };
+    const std::size_t obeying = order["obeying"];
+    text += fmt::format("Order     {}  {}: {}. By {}: {}. {} of {} robots obey.\n", word("id"),
+                        word("what"), word("whom"), word("by"), word("why"), obeying,
+                        obeying + order["not_obeying"].get<std::size_t>());
+  }
+  return text;
+}
+
+std::vector<Finding> judge_orders(const Overview& fleet) {
+  const bool none_steers = std::ranges::all_of(fleet.states.relays(), &RelayState::catching_up);
+  std::vector<Finding> findings;
+  for (const RelayState& relay : fleet.states.relays()) {
+    const std::string name = as_text(relay.name());
+    if (relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) {
+      findings.push_back(
+          {none_steers ? Level::kFault : Level::kWarning, "orders_unknown",
+           fmt::format("{} steers no robot, since it may have missed an order. Start the relays "
+                       "that it waits for ({}). If they are gone for good, write catch_up = "
+                       "\"alone\" in its config.",
+                       name, as_text(fmt::to_string(fmt::join(relay.awaited(), ", "))))});
+    }
+    if (!relay.orders_unsaved().empty()) {
+      findings.push_back(
+          {Level::kWarning, "orders_unsaved",
+           fmt::format("{} cannot save orders: {}.", name, as_text(relay.orders_unsaved()))});
+    }
+  }
+  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
+    if (!lacking.empty()) {
+      findings.push_back(
+          {Level::kWarning, "orders_differ",
+           fmt::format("Order {} ({}) is not in force at {}. The relays are cut off from each "
+                       "other, or some run 0.4.0.",
+                       orders::id_text(*order), as_text(orders::describe_action(*order)),
+                       as_text(first_of({lacking.begin(), lacking.end()})))});
+    }
+    if (others.empty()) continue;
+    findings.push_back(
+        {Level::kWarning, "order_not_obeyed",
+         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}.{}",
+                     orders::id_text(*order), as_text(orders::describe_action(*order)),
+                     counted(others.size(), "robot"), first_of(others),
+                     orders::holds(*order) ? "" : " Robots of 0.4.0 obey only holds.")});
+  }
+  return findings;
+}
+
+}  // namespace leash::ops

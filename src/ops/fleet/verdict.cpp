@@ -1,0 +1,541 @@
+#include "ops/fleet/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+#include <span>
+
+#include "log/record.pb.h"
+#include "ops/fleet/lateness.h"
+#include "ops/fleet/orders.h"
+#include "ops/fleet/versions.h"
+
+namespace leash::ops {
+namespace {
+
+// Of the robots or the servers.
+constexpr double kFaultShare = 0.25;
+// A run of bad luck makes any server slow or wrong for a moment.
+constexpr std::uint32_t kBenchedAfterMs = 1900;
+constexpr double kBenchedWarningShare = 0.1;
+constexpr double kBenchedFaultShare = 0.5;
+constexpr double kOverloaded = 0.9;
+// A relay that has started needs this long to find its servers and peers.
+constexpr std::uint64_t kSettlingMs = 5000;
+constexpr std::uint32_t kStalledAfterMs = 3000;
+// A robot may stand under its local stop to let another pass, but not for this long.
+constexpr std::uint32_t kBriefStopMs = 60'000;
+constexpr std::uint32_t kReasonComesMs = 1900;
+constexpr std::size_t kNamesInASentence = 3;
+// Of the time wanted. A robot with plans for so much of it does not creep.
+constexpr double kPlainlyDrives = 0.74;
+constexpr auto kEffectsOfNoAir = std::to_array<std::string_view>(
+    {"calls_late", "robots_without_plans", "robots_creeping", "stalled"});
+
+using Names = std::vector<std::string_view>;
+
+// Such as "a, b, c and 7 more".
+std::string some_of(const Names& names) {
+  const std::size_t shown = std::min(names.size(), kNamesInASentence);
+  const std::string text = as_text(fmt::to_string(fmt::join(std::span(names).first(shown), ", ")));
+  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
+}
+
+std::string names_of(const std::vector<const Trouble*>& robots) {
+  Names names;
+  for (const Trouble* one : robots) names.push_back(one->robot->name());
+  return ": " + some_of(names);
+}
+
+// One of them that has the commonest trouble, with that trouble.
+std::string typical_of(const std::vector<const Trouble*>& robots) {
+  std::map<std::string_view, int> counts;
+  for (const Trouble* one : robots) ++counts[one->words];
+  const Trouble* typical = std::ranges::max(
+      robots, {}, [&](const Trouble* one) { return one->vague ? 0 : counts[one->words]; });
+  const RobotState& robot = *typical->robot;
+  const bool halted_now = typical->kind == Trouble::kHalted && state_of(robot) != kHeld;
+  const auto why = halted_now ? hindrance_of(robot) : std::nullopt;
+  return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
+                     why.value_or(typical->words));
+}
+
+// Such as "1 of 20 servers is".
+std::string part_of(std::size_t part, std::size_t whole, std::string_view noun) {
+  return fmt::format("{} of {} {}", part, counted(whole, noun), part == 1 ? "is" : "are");
+}
+
+bool reaches(std::size_t part, double share, std::size_t whole) {
+  return static_cast<double>(part) >= share * static_cast<double>(whole);
+}
+
+// Whether the robot would be driving but for its trouble. One that was parked may have been
+// switched off.
+bool is_kept_from_work(const Trouble* one) {
+  const RobotState& robot = *one->robot;
+  const Trouble::Kind kind = one->kind;
+  if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
+      !has_task(robot))
+    return false;
+  // Its reason comes with its telemetry, which may be lost, and may be a local stop.
+  if (robot.motion() == wire::HALTED && kind == Trouble::kHalted &&
+      robot.telemetry().hindrance() == log::Hindrance::NONE) {
+    return robot.halted_ms() >= kReasonComesMs;
+  }
+  return kind != Trouble::kHalted || robot.telemetry().hindrance() != log::Hindrance::LOCAL_STOP ||
+         robot.halted_ms() > kBriefStopMs;
+}
+
+// One that has just attached has yet to say.
+bool is_stalled(const RobotState& robot) {
+  return wants_to_move(robot) && robot.waited_ms() > kStalledAfterMs &&
+         robot.telemetry().unplanned_ms() > kStalledAfterMs;
+}
+
+Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
+
+class Judge {
+ public:
+  explicit Judge(const Overview& fleet) : fleet_(fleet) {}
+
+  std::vector<Finding> findings() && {
+    if (fleet_.relays.empty()) return {{Level::kFault, "no_relay", "No relay answers."}};
+    findings_ = judge_orders(fleet_);
+    judge_names();
+    all_just_woke() ? add_pause() : judge_servers();
+    judge_relays();
+    judge_keyrings();
+    judge_slowdown();
+    judge_slots();
+    judge_robots();
+    judge_sign_offs();
+    judge_pool();
+    judge_driving();
+    std::ranges::move(judge_versions(fleet_.states), std::back_inserter(findings_));
+    if (findings_.empty()) add_no_failure();
+    judge_radio();
+    std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
+    return std::move(findings_);
+  }
+
+ private:
+  template <typename... Values>
+  void add(Level level, std::string_view cause, fmt::format_string<Values...> words,
+           Values&&... values) {
+    findings_.push_back({level, cause, fmt::format(words, std::forward<Values>(values)...)});
+  }
+
+  void judge_names() {
+    std::set<std::string_view> settled, relays;
+    Names servers;
+    for (const RelayState& relay : fleet_.states.relays()) {
+      // A restart between two requests of a round also gives two states.
+      if (relay.up_ms() > kSettlingMs && !settled.insert(relay.name()).second) {
+        relays.insert(relay.name());
+      }
+      relays.insert(relay.doubled_relays().begin(), relay.doubled_relays().end());
+    }
+    Names replicas;
+    for (const ServerState* server : fleet_.servers) {
+      if (server->doubled() && health_of(*server) != kServerUnheard)
+        (server->pool().empty() ? servers : replicas).push_back(server->name());
+    }
+    if (!replicas.empty()) {
+      add(Level::kFault, "key_doubled",
+          "Two running replicas have one name: {}. Give each its own `replica`, which by default "
+          "is its host's name.",
+          some_of(replicas));
+    }
+    if (!relays.empty()) {
+      add(Level::kFault, "relay_name_doubled",
+          "Two running relays have one name: {}. Give each its own `name`. Until then, robots may "
+          "be left out here.",
+          some_of({relays.begin(), relays.end()}));
+    }
+    if (servers.empty()) return;
+    add(Level::kFault, "key_doubled", "Two running servers use one key: {}. Give each its own.",
+        some_of(servers));
+  }
+
+  void add_pause() {
+    Names names;
+    for (const RelayState& relay : fleet_.states.relays()) names.push_back(relay.name());
+    add(Level::kFault, "relays_paused",
+        "Every relay that answers has just woken from a pause, and nodes must find it again: {}.",
+        some_of(names));
+  }
+
+  // The silence of the other nodes then says nothing of them.
+  [[nodiscard]] bool all_just_woke() const {
+    return std::ranges::all_of(fleet_.states.relays(), &RelayState::just_woke);
+  }
+
+  void judge_line() {
+    const Line& line = fleet_.line;
+    if (line.state == Line::kSilent) {
+      return add(Level::kFault, "pools_silent",
+                 "Every shared server has fallen silent: the site's line is cut, or they are all "
+                 "down or have no key that it takes.");
+    }
+    if (const std::string losses = losses_of(fleet_.pools); !losses.empty()) {
+      add(level_of_losses(fleet_.pools), "capacity_lost", "{}", losses);
+    }
+    const auto has_slots = [](const RelayState& relay) { return slots_of(relay).first > 0; };
+    const auto lacks_only_a_slot = [&](const Trouble& one) {
+      if (one.kind != Trouble::kNoPlans) return false;
+      if (!one.vague && one.robot->cause() != wire::NO_SERVERS) return false;
+      const std::string& pin = one.robot->model_version();
+      return std::ranges::any_of(fleet_.servers, [&](const ServerState* server) {
+        return server->shared() && health_of(*server) == 0 &&
+               (pin.empty() || pin == server->model_version());
+      });
+    };
+    if (fleet_.unseen.empty() && std::ranges::none_of(fleet_.states.relays(), has_slots) &&
+        std::ranges::any_of(fleet_.troubles, lacks_only_a_slot)) {
+      add(Level::kFault, "no_share",
+          "Robots stand because no shared server lends the site a slot. Check its --max-slots, "
+          "that the pool has a slot for each site beyond the other sites' --reserved-slots, and "
+          "that no relay is older than the servers.");
+    }
+    if (line.mbit_s) {
+      add(Level::kWarning, "line_thin",
+          "The site's line is too thin for its robots: it carries about {:.0f} Mbit/s.",
+          *line.mbit_s);
+    } else if (line.state == Line::kThin) {
+      add(Level::kWarning, "line_thin",
+          "The site's line is thin or full: packets to the shared servers queue for {:.0f} ms, and "
+          "{:.0f}% are lost.",
+          1e3 * line.queued_s, 100 * line.loss);
+    }
+  }
+
+  void judge_servers() {
+    judge_line();
+    const std::size_t all = fleet_.servers.size();
+    const bool in_view =
+        fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
+    if (all == 0 && in_view) return add(Level::kFault, "no_servers", "No server is connected.");
+    std::array<Names, kServerHealths.size()> by_health;
+    const bool any_well = std::ranges::any_of(
+        fleet_.servers, [](const ServerState* server) { return health_of(*server) == 0; });
+    for (const ServerState* server : fleet_.servers) {
+      const std::size_t health = fleet_.health_of(*server);
+      // A server is cold for a moment whenever it starts, or connects to its model again.
+      const bool benched =
+          health == kSlow || health == kLate || health == kWrong || (health == kCold && any_well);
+      if (!benched || server->unwell_ms() >= kBenchedAfterMs)
+        by_health[health].push_back(server->name());
+    }
+    const auto tell = [&](std::size_t health, std::string_view cause, double warning, double fault,
+                          std::string_view words) {
+      const Names& names = by_health[health];
+      if (names.empty() || !reaches(names.size(), warning, all)) return;
+      add(fault_if(reaches(names.size(), fault, all)), cause, "{} {}: {}.",
+          part_of(names.size(), all, "server"), words, some_of(names));
+    };
+    tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "silent (stopped, dead or cut off)");
+    tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
+    tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
+         "failing, or answering wrongly");
+    const bool may_be_far = std::ranges::any_of(fleet_.servers, [](const ServerState* server) {
+      return health_of(*server) == kSlow && server->path_unknown();
+    });
+    tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare,
+         may_be_far ? "too slow or too far away, and release 0.4.0 does not tell which"
+                    : "too slow");
+    tell(kLate, "calls_late", kBenchedWarningShare, kBenchedFaultShare,
+         "missing deadlines, which frames that wait for a full radio may explain");
+  }
+
+  void judge_relays() {
+    Names down, cut_off, isolated, draining, closed, apart, overloaded;
+    std::set<std::string_view> never_seen = fleet_.unseen, absent;
+    for (const SilentRelay& relay : fleet_.states.silent()) {
+      if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
+      if (relay.has_answered()) never_seen.erase(relay.name());
+    }
+    const auto settled = [](const Overview::Relay& relay) {
+      return relay.state->up_ms() > kSettlingMs && !relay.state->just_woke() && !relay.cut_off;
+    };
+    const auto peers = std::ranges::count_if(fleet_.relays, settled);
+    const bool serving = std::ranges::any_of(fleet_.states.relays(), &RelayState::open);
+    for (const Overview::Relay& relay : fleet_.relays) {
+      const RelayState& state = *relay.state;
+      if (relay.cut_off || relay.isolated)
+        (relay.cut_off ? cut_off : isolated).push_back(state.name());
+      if (!settled(relay)) continue;
+      if (!state.open() && !in_reserve(state) && serving) {
+        (state.draining() ? draining : closed).push_back(state.name());
+      }
+      if (state.directory_size() < peers) apart.push_back(state.name());
+      if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
+      absent.insert(state.absent_seeds().begin(), state.absent_seeds().end());
+    }
+    // Otherwise these are likely the same relays again.
+    if (down.empty()) judge_absent(std::move(absent));
+    const std::size_t all = fleet_.relays.size() + fleet_.unseen.size() + down.size();
+    const auto tell = [&](const Names& names, std::string_view cause, std::string_view words) {
+      if (names.empty()) return;
+      add(Level::kWarning, cause, "{} {}: {}.", part_of(names.size(), all, "relay"), words,
+          some_of(names));
+    };
+    tell(down, "relay_down", "down");
+    if (!fleet_.unseen.empty()) {
+      add(Level::kWarning, "relays_unseen",
+          "{} not answering, though other relays heard it in the last 3 s: {}. Any robots there "
+          "are left out.{}",
+          part_of(fleet_.unseen.size(), all, "relay"),
+          some_of({fleet_.unseen.begin(), fleet_.unseen.end()}),
+          never_seen.empty() ? "" : " If this lasts, see the relay's `http` key.");
+    }
+    tell(cut_off, "relay_cut_off", "cut off from every robot, server and other relay");
+    tell(isolated, "relay_isolated", "cut off from every robot");
+    tell(draining, "relay_draining", "draining");
+    tell(closed, "relay_closed", "without servers");
+    tell(apart, "relays_apart", "out of touch with other relays");
+    tell(overloaded, "relay_overloaded", "overloaded");
+  }
+
+  // Relays that were never heard, or that have been silent for so long that they are forgotten.
+  void judge_absent(std::set<std::string_view> addresses) {
+    for (const RelayState& relay : fleet_.states.relays()) {
+      for (const wire::RelayAddress& other : relay.directory()) addresses.erase(other.address());
+    }
+    if (addresses.empty()) return;
+    add(Level::kWarning, "relay_down",
+        "No relay is heard at {}. Start it. If it is gone for good, follow \"Removing a relay\" "
+        "in docs/deploy.md.",
+        some_of({addresses.begin(), addresses.end()}));
+  }
+
+  void judge_keyrings() {
+    std::map<std::string_view, Names> by_digest;
+    for (const RelayState& relay : fleet_.states.relays()) {
+      by_digest[relay.keyring_digest()].push_back(relay.name());
+    }
+    if (by_digest.size() < 2) return;
+    std::vector<std::string> groups;
+    groups.reserve(by_digest.size());
+    for (const auto& [digest, names] : by_digest) {
+      groups.push_back(fmt::format("{} on {}", as_text(digest), some_of(names)));
+    }
+    add(Level::kWarning, "keyrings_differ",
+        "The relays' keyrings differ, so a revoked key may still work: {}.",
+        fmt::join(groups, "; "));
+  }
+
+  void judge_robots() {
+    std::array<std::vector<const Trouble*>, Trouble::kNames.size()> by_kind;
+    for (const Trouble& one : fleet_.troubles) by_kind[one.kind].push_back(&one);
+    for (const Trouble& one : fleet_.lesser_troubles) by_kind[one.kind].push_back(&one);
+    if (const auto& doubled = by_kind[Trouble::kDoubled]; !doubled.empty()) {
+      add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
+          names_of(doubled));
+    }
+    const std::size_t all = fleet_.robots;
+    const auto tell = [&](Trouble::Kind kind, std::string_view cause, std::string_view words,
+                          const auto& detail) {
+      const auto& robots = by_kind[kind];
+      if (robots.empty()) return;
+      const std::size_t stopped = std::ranges::count_if(robots, is_kept_from_work);
+      const std::size_t gone =
+          std::ranges::count_if(robots, [](auto* one) { return one->robot->has_sign_off(); });
+      add(fault_if(stopped > 0 && reaches(stopped, kFaultShare, fleet_.robots_with_tasks)), cause,
+          "{} {}{}.", part_of(robots.size(), all + gone, "robot"), words, detail(robots));
+    };
+    tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
+    if (!all_just_woke())
+      tell(Trouble::kUnheard, "robots_unheard", "silent (stopped, dead or cut off)", names_of);
+    tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
+    tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
+    tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
+    tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
+    tell(Trouble::kRadioDown, "radio_down", "short of a radio", names_of);
+  }
+
+  // A model may well be slower under a load that it carries, so this needs robots that suffer.
+  void judge_slowdown() {
+    const auto suffers = [](const Trouble& one) {
+      return one.kind == Trouble::kCreeping || one.kind == Trouble::kNoPlans;
+    };
+    const std::optional<Slowdown>& slowdown = fleet_.slowdown;
+    if (!slowdown || !(fleet_.short_pool || std::ranges::any_of(fleet_.troubles, suffers))) return;
+    add(Level::kWarning, "model_slowed",
+        "The model{} has slowed on {} of {}: a call takes {} ms, and took {} ms.",
+        std::ranges::any_of(fleet_.servers, &ServerState::path_unknown) ? ", or the path to it,"
+                                                                        : "",
+        slowdown->servers, counted(fleet_.servers.size(), "server"), slowdown->now_ms,
+        slowdown->best_ms);
+  }
+
+  void judge_slots() {
+    const std::optional<ShortPool>& pool = fleet_.short_pool;
+    if (!pool || !pool->withholds_slots()) return;
+    add(Level::kWarning, "slots_withheld",
+        "Robots take turns while the servers use only {} of their {} slots, since more calls at "
+        "once seemed slower. See whether the model is throttled, or lower `slots`.",
+        pool->slots, pool->slots_configured);
+  }
+
+  // A few robots may be taken off the floor in mid-task. Most of a fleet is another matter.
+  void judge_sign_offs() {
+    Names names;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      if (robot.state.sign_off().unfinished() > 0) names.push_back(name);
+    }
+    if (names.size() <= fleet_.robots) return;
+    add(Level::kWarning, "tasks_dropped", "{} of {} signed off with unfinished tasks: {}.",
+        names.size(), counted(fleet_.registry.robots().size(), "robot"), some_of(names));
+  }
+
+  void judge_pool() {
+    const std::optional<ShortPool>& pool = fleet_.short_pool;
+    if (!pool || pool->level == Shortage::MILD) return;
+    add(fault_if(pool->level == Shortage::STARVING), "pool_too_short",
+        "The pool is too short: a metre takes a robot {}, where max_wait_s asks for {}.",
+        rough_time(pool->s_per_metre), rough_time(aim_s()));
+  }
+
+  [[nodiscard]] double aim_s() const {
+    const auto& relays = fleet_.states.relays();
+    return std::ranges::max_element(relays, {}, &RelayState::max_wait_ms)->max_wait_ms() / 1e3;
+  }
+
+  void judge_driving() {
+    const auto robots = fleet_.registry.robots() | std::views::values |
+                        std::views::transform(&Registry::Robot::state);
+    // The share is unknown while robots go from relay to relay in search of plans.
+    if (fleet_.figures.fresh_share.value_or(0) == 0 && std::ranges::any_of(robots, is_stalled) &&
+        fleet_.robots_by_state[wire::DRIVING] == 0 && fleet_.robots_by_state[wire::WAITING] > 0) {
+      return add(Level::kFault, "stalled", "Robots want to move, and no plan drives any of them.");
+    }
+    // On a pool that is too short, every robot's wait is long.
+    const double usual_s = fleet_.short_pool && fleet_.short_pool->level != Shortage::MILD
+                               ? fleet_.short_pool->s_per_metre
+                               : 0;
+    const double limit_s = kStarvedAfterAims * std::max(aim_s(), usual_s);
+    Names starved;
+    bool planned = false;
+    for (const RobotState& robot : robots) {
+      if (limit_s == 0 || !wants_to_move(robot) || robot.waited_ms() / 1e3 <= limit_s) continue;
+      starved.push_back(robot.name());
+      planned |= robot.rates().fresh_share() > 0 && robot.rates().metres_per_s() == 0;
+    }
+    if (starved.empty()) return;
+    add(fault_if(reaches(starved.size(), kFaultShare, fleet_.robots_with_tasks)), "long_waits",
+        "{} still waiting for a metre after {}: {}.{}",
+        part_of(starved.size(), fleet_.robots, "robot"), rough_time(limit_s), some_of(starved),
+        planned ? " The model's plans tell some to stay where they are." : "");
+  }
+
+  // Like a short pool, it is no failure until waits grow long.
+  void judge_radio() {
+    std::set<std::string_view> cells;
+    std::size_t robots = 0;
+    double lacking = 0, longest_s = 0;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      const RobotState& state = robot.state;
+      if (!state.has_full_cell() || !wants_to_move(state)) continue;
+      cells.insert(state.full_cell());
+      ++robots;
+      lacking += state.air_lacking();
+      longest_s = std::max(longest_s, state.waited_ms() / 1e3);
+    }
+    if (robots == 0) return;
+    std::erase_if(findings_, [](const Finding& found) { return found.level == Level::kWell; });
+    const bool unnamed = cells.erase("") > 0;
+    std::string which =
+        cells.empty()
+            ? ""
+            : fmt::format("{} {} full: {}. ", counted(cells.size(), "radio cell"),
+                          cells.size() == 1 ? "is" : "are", some_of({cells.begin(), cells.end()}));
+    if (unnamed) which += "Frames queue on their way from robots that name no radio cell. ";
+    add(longest_s > 2 * aim_s() ? Level::kWarning : Level::kShort, "radio_full",
+        "{}{} taking turns, with {:.0f}% of the air needed. More servers will not help there: add "
+        "channels, or send smaller frames.",
+        which, part_of(robots, fleet_.robots, "robot"),
+        100 * (1 - lacking / static_cast<double>(robots)));
+    // A cause goes before its effects.
+    const bool swamped = fleet_.lacks_air;
+    const auto is_effect = [&](const Finding& found) {
+      return found.cause == "long_waits" ||
+             (swamped && std::ranges::count(kEffectsOfNoAir, found.cause) > 0);
+    };
+    Finding& full = findings_.back();
+    for (const Finding& found : findings_) {
+      if (swamped && is_effect(found)) full.level = std::max(full.level, found.level);
+    }
+    const auto last = findings_.end() - 1;
+    std::rotate(std::find_if(findings_.begin(), last, is_effect), last, findings_.end());
+  }
+
+  // That alone is not enough for green.
+  void add_no_failure() {
+    const std::string servers = counted(fleet_.servers.size(), "server");
+    const std::string relays = counted(fleet_.relays.size(), "relay");
+    if (fleet_.robots == 0) {
+      const std::size_t gone = fleet_.robots_by_state[kSignedOff];
+      return add(Level::kUnknown, "no_robots", "{} and {} are up, and no robot is connected. {}",
+                 relays, servers,
+                 gone > 0 ? counted(gone, "robot") + " signed off."
+                          : "If any is switched on, check its path to the relays.");
+    }
+    std::size_t older = 0;
+    double wanting = 0, fresh = 0;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      const RobotState& state = robot.state;
+      if (!wants_to_move(state) || !state.has_telemetry() || state.telemetry().has_spent())
+        continue;
+      ++older;
+      wanting += state.rates().wanting_share();
+      fresh += state.rates().fresh_share();
+    }
+    const std::string doubt =
+        fresh >= kPlainlyDrives * wanting
+            ? ""
+            : fmt::format(
+                  "Plans drive {} of release 0.4.0 for {:.0f}% of the time. That release does not "
+                  "say why, so it is not known whether any creeps.",
+                  counted(older, "robot"), 100 * fresh / wanting);
+    if (const auto lately = unusual_lateness(fleet_.states)) {
+      add(Level::kUnknown, "answers_late",
+          "{} of the last {} calls were late, or were overtaken. It is not known whether robots "
+          "keep their pace.",
+          lately->lost, lately->calls);
+    } else if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
+      add(Level::kShort, "pool_short",
+          "No failure was found. Robots take turns on {}, and {} waiting.{}{}", servers,
+          part_of(pool->waiting, pool->wanting, "robot"), doubt.empty() ? "" : " ", doubt);
+    } else if (std::ranges::any_of(fleet_.states.relays(), &RelayState::turns_follow_slow_spell)) {
+      add(Level::kUnknown, "pool_unknown",
+          "Robots have had to take turns since servers were too slow, a moment ago. It is not yet "
+          "known whether the pool is short.");
+    } else if (!doubt.empty()) {
+      add(Level::kUnknown, "pace_unknown", "{}", doubt);
+    } else {
+      add(Level::kWell, "none", "{}, {} and {} are up.", counted(fleet_.robots, "robot"), relays,
+          servers);
+    }
+  }
+
+  const Overview& fleet_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+Level level_of_losses(const std::map<std::string, PoolSums>& pools) {
+  std::size_t lost = 0, left = 0;
+  for (const auto& [name, pool] : pools) {
+    lost += pool.lost;
+    left += pool.slots;
+  }
+  return fault_if(reaches(lost, kFaultShare, lost + left));
+}
+
+std::vector<Finding> judge(const Overview& fleet) { return Judge(fleet).findings(); }
+
+}  // namespace leash::ops

@@ -1,0 +1,32 @@
+// Is the fleet well, and if not, why not? docs/operating.md lists the rules.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ops/fleet/overview.h"
+
+namespace leash::ops {
+
+enum class Level : std::uint8_t { kWell, kShort, kUnknown, kWarning, kFault };
+inline constexpr auto kLevels =
+    std::to_array<std::string_view>({"well", "short", "unknown", "warning", "fault"});
+
+inline std::string_view name_of(Level level) { return kLevels[static_cast<std::size_t>(level)]; }
+
+struct Finding {
+  Level level = Level::kWell;
+  std::string_view cause;  // A word for programs.
+  std::string words;
+};
+
+Level level_of_losses(const std::map<std::string, PoolSums>& pools);
+
+// Worst first, and among equals a cause before its effects. The first is the verdict, so there
+// always is one.
+std::vector<Finding> judge(const Overview& fleet);
+
+}  // namespace leash::ops

@@ -1,0 +1,61 @@
+// How much this relay wants a server's slots. Servers lend to the relay with the lowest level,
+// which is its slots for each unit of its robots' weight. Weight counts only toward slots that
+// those robots can use.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/fading_mean.h"
+#include "relay/robots/fleet.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+// What an elastic pool should have, by the version that robots are pinned to. Robots for which
+// there is no server at all ask for one slot, since nothing shows yet how many they need.
+std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool);
+
+class Demand {
+ public:
+  void weigh(Instant now, const Fleet& fleet, const Pool& pool);
+  void on_offer(ServerLink& server);
+  void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
+  // The slots that would keep all of its robots driving.
+  [[nodiscard]] double wanted() const { return all_.wanted(); }
+  // This relay's part of its site's.
+  [[nodiscard]] wire::SiteNeed site_need(Instant now, const Pool& pool) const;
+  // The slots that fall to the robot, if all that want plans have theirs by weight. It is at least
+  // half of those that nobody needs.
+  [[nodiscard]] double share_of(const RobotLink& robot, const Pool& pool) const;
+
+ private:
+  struct Claim {
+    double weight = 0;
+    double pull = 0;  // Their weight, less what would only bring a robot slots beyond its use.
+    double robots = 0;
+    double for_site = 0;  // The slots that its site asks for on their account.
+    double slots = 0;     // That keep all of them driving, with some to spare.
+
+    // The `rate` is the slots that each unit of weight now gets.
+    void add(const RobotLink& robot, double need, double rate = 0);
+    [[nodiscard]] double wanted() const;
+    // With `held` slots, when the slot that it would gain or lose is its `nth`.
+    [[nodiscard]] double level(int held, int nth, double least_weight) const;
+  };
+
+  // Of that version, or if it is empty, of all.
+  [[nodiscard]] wire::SiteNeed need_for(double wanted, Instant now, const Pool& pool,
+                                        const std::string& version) const;
+  [[nodiscard]] wire::SiteNeed plea_to(const Pool& pool, const ServerLink& server) const;
+
+  // By version. A large site hears thousands of offers a second, and few of them move a slot.
+  mutable std::map<std::string, wire::SiteNeed> loans_;
+  Claim all_;
+  FadingMean<> in_line_;  // The share of its robots that stand for want of slots.
+  double standing_by_ = 0;
+  std::map<std::string, Claim> pinned_;
+  std::map<std::string, Claim> by_version_;  // That plans for them now. Empty stands for any.
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,49 @@
+// The robots that wait for a turn, by when each is due.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "relay/scheduler/fairness/shares.h"
+
+namespace leash::relay {
+
+class Line {
+ public:
+  struct Place {
+    bool fresh = true;  // False if it only has its last turn's metre to finish. Those go first.
+    Instant due;
+    double turn_s = 0;
+    double cut = 0;  // The share by which its turn could be cut.
+    RobotLink* robot = nullptr;
+  };
+
+  // How hard the line presses on one turn.
+  struct Pressure {
+    Instant first_due = kNever;
+    double stretch = 1;  // Of a turn: less while the line runs late, and more while it is early.
+  };
+
+  void clear() { places_.clear(); }
+  void add(RobotLink& robot, const Rhythm& rhythm);
+  // Sorts the line, and works out how late it will run behind these turns.
+  void order(Instant now, std::span<RobotLink* const> driving);
+
+  [[nodiscard]] Pressure pressure_on(const RobotLink& robot) const;
+  [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+
+ private:
+  // Those who wait for the same thing: Prospect::peers, and the radio cell if that is full.
+  using Rivals = std::pair<std::uint64_t, const RadioCell*>;
+  static Rivals rivals_of(const RobotLink& robot) {
+    return {robot.prospect.peers, robot.air.rationed ? robot.air.cell.get() : nullptr};
+  }
+
+  std::vector<Place> places_;
+  std::map<Rivals, Pressure> pressures_;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,428 @@
+#include "relay/scheduler/media/airtime.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "relay/scheduler/frames.h"
+#include "wire/transport/parity.h"
+
+namespace leash::relay {
+namespace {
+
+// Wi-Fi's usual costs: headers, and the wait and acknowledgement of each transmission.
+constexpr double kAirOverhead = 1.17;
+constexpr double kSmallPacketS = 0.00016;
+constexpr double kPacketsWithAFrame = 4;
+// The share of a cell's time that is booked, until frames show better. Other devices, retries and
+// frames that get no call take much of the rest.
+constexpr double kUsualCapacity = 0.55;
+constexpr double kUsualBitsEachS = 100e6;
+// A frame may queue for this share of its stride, within these bounds. With no rate known, its own
+// time in the air counts as queueing.
+constexpr double kBearableShare = 0.045;
+constexpr double kLeastBearableS = 0.012;
+constexpr double kMostBearableS = 0.02;
+constexpr double kBearableFrames = 0.7;  // Of its own time in the air, if that is more.
+constexpr double kUnnamedBearableS = 0.045;
+// A router's queue is short, and drops what does not fit.
+constexpr double kLineBearableS = 0.009;
+constexpr double kMostLineBearableS = 0.016;  // On one so thin that each frame takes that long.
+constexpr double kLongestBurstS = 0.015;
+constexpr int kCallsInFarShare = 100;
+constexpr double kClocksDrift = 5e-4;
+// A frame takes so many times its forecast, since other devices have their part of the air.
+constexpr double kRealAir = 1.3;
+constexpr double kFramesInAJam = 3;  // That one waits for, at least.
+// With equal air, a robot at a cell's edge would wait longest to drive away from there. So its part
+// grows by this power of how much slower than usual it sends.
+constexpr double kSlowerEarns = 0.3;
+constexpr double kMostSlower = 8;
+// That costs metres, so it comes in only as the cell lacks this much of the air that is wanted.
+constexpr double kStarvedFrom = 0.5;
+constexpr double kStarvedAt = 0.6;
+// Frames that meet collide and hold each other up, so a later frame is mostly the lesser harm. It
+// is less so for a robot that takes much of its cell, and calls too often to regain its speed.
+constexpr double kLaterCostsS = 3;
+constexpr double kLeastLaterCosts = 0.1;
+constexpr double kMostLaterCosts = 0.6;
+// Of a full cell, for robots that have no turn.
+constexpr double kTrialAir = 0.06;
+// A relay takes no greeting of over 2,048 bytes, so each names only the next few cells.
+constexpr std::size_t kCensusBytes = 900;
+constexpr std::size_t kBytesForACell = 14;
+constexpr Duration kNextCellsAfter = 400ms;
+constexpr Duration kWantLasts = 5s;
+// Denser strides gain little, and make every frame queue longer. They leave this share alone,
+// or less by so many times their worth.
+constexpr double kKeptFromDenserStrides = 0.55;
+constexpr double kWorthOpens = 1;
+constexpr double kLeastKept = 0.1;
+constexpr double kMostKeptOfKnownRate = 0.15;  // There the calendar keeps frames apart.
+// With less of a cell left, a frame that is overdue is more likely queued than lost.
+constexpr double kLeftForRetries = 0.3;
+// Of what a link of unknown rate can carry, about this share is booked.
+constexpr double kBookedOfUnnamed = 0.85;
+constexpr double kLeastShare = 0.02;
+constexpr int kSweepsInLacking = 30;
+
+double mbit_of(const RobotLink& robot) { return 8e-6 * robot.frame_bytes(); }
+
+double bytes_with_parity(const RobotLink& robot) {
+  const auto pieces = static_cast<std::size_t>(robot.frame_bytes()) / wire::kMaxDatagramBytes;
+  const std::size_t parity = wire::parity_needed(pieces, robot.channel.inbound_loss());
+  return robot.frame_bytes() + static_cast<double>(parity * wire::kMaxDatagramBytes);
+}
+
+double seconds_at(Instant now) { return to_seconds(now.time_since_epoch()); }
+
+// How much longer than the quickest a message took that was sent at that time.
+double delay_of(Instant now, OnAir& air, double sent_s) {
+  const double now_s = seconds_at(now);
+  const double drift_s = kClocksDrift * (now_s - std::exchange(air.least_at_s, now_s));
+  air.least_trip_s = std::min(air.least_trip_s + drift_s, now_s - sent_s);
+  return now_s - sent_s - air.least_trip_s;
+}
+
+void forget_asked(Instant now, RobotLink& robot) {
+  robot.air.cell->calendar.remove(seconds_at(now), robot.channel.link());
+  robot.air.asked.reset();
+}
+
+// A full cell has no air for each robot to show that it is no longer late.
+void excuse_jam(RobotLink& robot) {
+  const RadioCell& cell = *robot.air.cell;
+  if (!cell.air.has_forecast() || cell.air.jammed() || robot.held.arrived > cell.jammed) return;
+  if (!robot.timing.seems_held_up(kFramesInAJam * robot.air.frame_s + kMostBearableS)) return;
+  robot.timing.forget_lag();
+  robot.prospect.generation = 0;
+}
+
+bool take_trial(double now_s, RadioCell& cell, double frame_s) {
+  if (now_s < cell.next_trial_s) return false;
+  const Resource& air = cell.air;
+  const double spare =
+      std::max<double>(kTrialAir * air.room(), air.full() || air.jammed() ? 0 : air.left() / 2);
+  cell.next_trial_s =
+      std::max(cell.next_trial_s, now_s - Calendar::kLostAfterS) + std::min(1.0, frame_s / spare);
+  return true;
+}
+
+double sparest_calls(const RobotLink& robot) {
+  return 1 / robot.prospect.options.front().sparest().period_s;
+}
+
+double weight_on_air(const RobotLink& robot) {
+  const double rate = 1e3 * robot.profile().radio().kbit_s();
+  const double slower = rate > 0 ? std::clamp(kUsualBitsEachS / rate, 1.0, kMostSlower) : 1;
+  const double starved =
+      (robot.air.cell->lack.share.get() - kStarvedFrom) / (kStarvedAt - kStarvedFrom);
+  return robot.weight() * std::pow(slower, kSlowerEarns * std::clamp(starved, 0.0, 1.0));
+}
+
+double later_costs(const RobotLink& robot) {
+  const double calls = robot.servable() ? sparest_calls(robot) : 0;
+  return std::clamp(kLaterCostsS * robot.air.frame_s * calls * calls, kLeastLaterCosts,
+                    kMostLaterCosts);
+}
+
+void book_calls(const RobotLink& robot, double calls_each_s) {
+  for (const auto& [resource, cost] : crossings_of(robot)) resource->book(cost * calls_each_s);
+}
+
+struct Want {
+  RobotLink* robot = nullptr;
+  double cost = 0;  // Of a frame.
+  double calls_each_s = 0;
+  double weight = robot->weight();
+
+  [[nodiscard]] double load() const { return cost * calls_each_s; }
+  [[nodiscard]] double level() const { return load() / weight; }
+};
+
+// Divides the room by weight. What a robot does not want of its part goes to the others. Returns
+// what they want in all.
+double ration(std::span<Want> wants, double room) {
+  double wanted = 0;
+  double weight = 0;
+  for (const Want& want : wants) {
+    wanted += want.load();
+    weight += want.weight;
+  }
+  if (wanted <= room) return wanted;
+  std::ranges::stable_sort(wants, {}, &Want::level);
+  for (const Want& want : wants.first(wants.size() - 1)) {
+    if (want.level() > room / weight) break;
+    room -= want.load();
+    weight -= want.weight;
+  }
+  for (const Want& want : wants) {
+    OnAir& air = want.robot->air;
+    air.calls_each_s = std::min(air.calls_each_s, room * want.weight / weight / want.cost);
+    air.duty = std::min(1.0, air.calls_each_s / sparest_calls(*want.robot));
+  }
+  return wanted;
+}
+
+}  // namespace
+
+void Lack::update(double wanted, double room) {
+  share.add(wanted > room ? 1 - room / wanted : 0, kSweepsInLacking);
+  full.update(share.get());
+}
+
+std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
+  const OnAir& air = robot.air;
+  return {{{&air.cell->air, air.frame_s}, {air.line, air.line_mbit}}};
+}
+
+void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
+  OnAir& air = robot.air;
+  delay_of(now, air, robot.timing.time_of(robot.last().sent_us()));
+  const wire::Radio& radio = robot.profile().radio();
+  if (air.cell != nullptr && (!robot.attached() || air.cell->name != radio.cell())) {
+    forget_asked(now, robot);
+    air.cell.reset();
+  }
+  if (!robot.attached()) return;
+  air.line = &line_;
+  const bool named = !radio.cell().empty();
+  if (air.cell == nullptr) {
+    std::shared_ptr<RadioCell>& cell = cells_[radio.cell()];
+    if (cell == nullptr) {
+      cell = std::make_shared<RadioCell>(
+          RadioCell{radio.cell(), static_cast<std::uint32_t>(stable_hash(radio.cell())),
+                    named && radio.kbit_s() > 0 ? Resource(kUsualCapacity) : Resource()});
+    }
+    air.cell = cell;
+  }
+  const double rate = radio.kbit_s() > 0 ? 1e3 * radio.kbit_s() : kUsualBitsEachS;
+  air.frame_s = kAirOverhead * 8 * bytes_with_parity(robot) / rate +
+                (named ? kPacketsWithAFrame * kSmallPacketS : 0);
+}
+
+void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
+  OnAir& air = robot.air;
+  // Its air has been spent.
+  if (air.asked && robot.turn &&
+      (air.asked->from_s > air.asked->wanted_s + robot.timing.frame_period_s() / 2 || air.rationed))
+    take_as_ripe(robot);
+  forget_asked(now, robot);
+  const double delay_s = delay_of(now, air, robot.held.sent_s);
+  Resource& cell = air.cell->air;
+  cell.on_carried(air.frame_s);
+  if (read_late) return;
+  if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
+  const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
+  cell.on_delay(delay_s - kRealAir * air.frame_s,
+                std::max(kBearableFrames * air.frame_s,
+                         std::clamp(kBearableShare * stride_s, kLeastBearableS, kMostBearableS)));
+}
+
+void Airtime::on_offer(const ServerLink& server) {
+  if (!server.beyond_line()) return;
+  const double bearable_s = std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
+                                       kLineBearableS, kMostLineBearableS);
+  line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), bearable_s);
+}
+
+void Airtime::on_answer(const RobotLink& robot, const Job& job) {
+  far_share_.add(job.beyond_line ? 1 : 0, kCallsInFarShare);
+  if (job.beyond_line) line_.on_carried(far_frame_mbit_ = mbit_of(robot));
+}
+
+void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
+  std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
+  line_.correct(now);
+  for (const auto& [name, cell] : cells_) {
+    cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
+                        cell->wanted_elsewhere.empty());
+    cell->air.correct(now);
+    if (cell->air.jammed()) cell->jammed = now;
+    cell->heartbeats = 0;
+  }
+  std::unordered_map<const RadioCell*, std::vector<Want>> wants;
+  for (RobotLink& robot : fleet.robots()) {
+    if (!robot.attached()) continue;
+    OnAir& air = robot.air;
+    RadioCell& cell = *air.cell;
+    if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
+    if (robot.wanting(now)) ++cell.robots_wanting;
+    excuse_jam(robot);
+    air.duty = 1;
+    air.calls_each_s = INFINITY;
+    air.rationed = false;
+    air.line_is_full = line_lack_.full.on();
+    air.line_rows =
+        static_cast<int>(std::clamp(kLongestBurstS * line_.capacity() / mbit_of(robot), 1.0, 1e3));
+    air.line_mbit = far_share_.get() * mbit_of(robot);
+    if ((cell.air.limits() || line_.limits()) && robot.wanting(now) && robot.servable()) {
+      wants[&cell].push_back({&robot, air.frame_s,
+                              sparest_calls(robot) * shares.duty_by_slots(robot),
+                              weight_on_air(robot)});
+    }
+  }
+  std::vector<Want> of_line;
+  for (const auto& [name, cell] : cells_) {
+    cell->wanted = ration(wants[cell.get()], cell->air.room());
+    cell->lack.update(cell->wanted, cell->air.room());
+    for (const auto& [robot, cost, calls_each_s, weight] : wants[cell.get()]) {
+      robot->air.rationed = cell->wanted > cell->air.room();
+      of_line.push_back(
+          {robot, robot->air.line_mbit, std::min(calls_each_s, robot->air.calls_each_s)});
+    }
+  }
+  line_lack_.update(ration(of_line, line_.room()), line_.room());
+}
+
+void Airtime::describe(Instant now, wire::Census& census) const {
+  std::vector<const RadioCell*> wanted;
+  for (const auto& [name, cell] : cells_) {
+    if (!name.empty() && cell->wanted > 0) wanted.push_back(cell.get());
+  }
+  const std::size_t most =
+      std::min(wanted.size(),
+               (kCensusBytes - std::min(kCensusBytes, census.ByteSizeLong())) / kBytesForACell);
+  const auto round = static_cast<std::size_t>(now.time_since_epoch() / kNextCellsAfter);
+  for (std::size_t i = 0; i < most; ++i) {
+    const RadioCell& cell = *wanted[(round * most + i) % wanted.size()];
+    wire::Census::Air& air = *census.add_air();
+    air.set_cell(cell.hash);
+    air.set_wanted(static_cast<float>(cell.wanted + cell.heartbeats));
+  }
+}
+
+void Airtime::share_with(Instant now,
+                         const std::map<std::string_view, const wire::Census*>& others) {
+  std::unordered_map<std::uint32_t, RadioCell*> by_hash;
+  for (const auto& [name, cell] : cells_) by_hash[cell->hash] = cell.get();
+  for (const auto& [relay, census] : others) {
+    for (const wire::Census::Air& air : census->air()) {
+      const auto cell = by_hash.find(air.cell());
+      if (cell == by_hash.end() || !(air.wanted() > 0)) continue;
+      cell->second->wanted_elsewhere[std::string(relay)] = {now, air.wanted()};
+    }
+  }
+  for (const auto& [name, cell] : cells_) {
+    std::erase_if(cell->wanted_elsewhere, [&](const auto& want) {
+      const auto relay = others.find(want.first);
+      return relay == others.end() || relay->second->air().empty() ||
+             want.second.first < now - kWantLasts;
+    });
+    const double own = cell->wanted + cell->heartbeats;
+    double all = own;
+    for (const auto& [relay, want] : cell->wanted_elsewhere) all += want.second;
+    cell->air.set_share(all > own ? std::max(kLeastShare, own / all) : 1);
+  }
+}
+
+void Airtime::describe(const RobotLink& robot, RobotView& view) {
+  const RadioCell& cell = *robot.air.cell;
+  if (!cell.lack.full.on()) return;
+  view.full_cell = cell.name;
+  view.air_lacking = cell.lack.share.get();
+}
+
+std::optional<double> Airtime::line_mbit_s() const {
+  return line_lack_.full.on() && line_.limits() ? std::optional(line_.capacity()) : std::nullopt;
+}
+
+void Airtime::reset() {
+  line_.reset(0);
+  for (const auto& [name, cell] : cells_) cell->air.reset(cell->heartbeats);
+}
+
+bool Airtime::has_room_for_retries(const RobotLink& robot) {
+  if (robot.air.cell == nullptr) return true;
+  const Resource& air = robot.air.cell->air;
+  return !air.jammed() && air.left() >= kLeftForRetries * air.room();
+}
+
+bool Airtime::admits(const RobotLink& robot) {
+  return std::ranges::all_of(crossings_of(robot), [&](const Crossing& crossing) {
+    return crossing.resource->admits(crossing.cost * sparest_calls(robot));
+  });
+}
+
+bool Airtime::keeps(const RobotLink& robot) {
+  return std::ranges::all_of(crossings_of(robot), [&](const Crossing& crossing) {
+    return crossing.resource->keeps(crossing.cost * sparest_calls(robot));
+  });
+}
+
+void Airtime::book(const RobotLink& robot) { book_calls(robot, sparest_calls(robot)); }
+
+// All robots of a cell take one step before any takes two.
+void Airtime::allow_strides(std::span<RobotLink* const> robots) {
+  std::vector<RobotLink*> rising;
+  for (RobotLink* robot : robots) {
+    const bool limited = robot->air.cell->air.limits() || robot->air.line->limits();
+    robot->turn->air_yield = limited ? INFINITY : 0;
+    if (limited) rising.push_back(robot);
+  }
+  std::vector<std::pair<const RobotLink*, double>> held;
+  for (std::size_t step = 1; !rising.empty(); ++step) {
+    std::erase_if(rising, [&](RobotLink* robot) {
+      const auto& strides = robot->prospect.options.front().strides;
+      if (step >= strides.size()) return true;
+      const Stride& last = strides[step - 1];
+      const double more = 1 / strides[step].period_s - 1 / last.period_s;
+      // What its further calls add, as a share of what each of the others does.
+      const double worth = (strides[step].speed - last.speed) / (more * last.speed * last.period_s);
+      const double kept = std::clamp(kKeptFromDenserStrides - kWorthOpens * worth, kLeastKept, 1.0);
+      const auto lacks = [&](const Crossing& crossing) {
+        const Resource& resource = *crossing.resource;
+        const double share = resource.has_forecast() ? std::min(kept, kMostKeptOfKnownRate) : kept;
+        return resource.full() || resource.left() < more * crossing.cost + share * resource.room();
+      };
+      if (std::ranges::any_of(crossings_of(*robot), lacks)) return true;
+      book_calls(*robot, more);
+      held.emplace_back(robot, more);
+      robot->turn->air_yield = strides[step].yield;
+      return false;
+    });
+  }
+  for (const auto& [robot, more] : held) book_calls(*robot, -more);
+}
+
+void Airtime::book_strides(std::span<RobotLink* const> robots) {
+  for (RobotLink* robot : robots) book_calls(*robot, 1 / stride_s(*robot) - sparest_calls(*robot));
+}
+
+void Airtime::stagger(Instant now, RobotLink& robot) {
+  OnAir& air = robot.air;
+  if (air.cell == nullptr || !air.cell->air.limits()) return;
+  RadioCell& cell = *air.cell;
+  std::optional<double>& from_s = robot.send_from_s;
+  const double now_s = seconds_at(now);
+  const double period_s = robot.timing.frame_period_s();
+  const double one_way_s = robot.profile().round_trip_us() / 2e6;
+  // From a frame's `from_s` on the robot's clock until it joins the queue, on the relay's.
+  const double to_queue_s = now_s - robot.timing.time_at(now) + period_s / 2 +
+                            robot.profile().camera_us() / 1e6 + one_way_s;
+  if (const auto asked = air.asked) {
+    if (from_s > asked->wanted_s - period_s / 2 && from_s < asked->from_s + period_s / 2 &&
+        asked->from_s + to_queue_s > now_s - Calendar::kLostAfterS) {
+      from_s = asked->from_s;
+      return;
+    }
+    forget_asked(now, robot);
+  }
+  if (!from_s) return;
+  if (!robot.turn && !take_trial(now_s, cell, air.frame_s)) return from_s.reset();
+
+  // The first that the robot could still be told to send.
+  const double missed = std::ceil((now_s + 2 * one_way_s - to_queue_s - *from_s) / period_s);
+  // A cell that has proved to carry more than was forecast takes less for each frame.
+  const double stretch = std::min(kBookedOfUnnamed / cell.air.capacity(),
+                                  robot.profile().radio().kbit_s() > 0 ? kRealAir : HUGE_VAL);
+  const Calendar::Entry first{robot.channel.link(),
+                              *from_s + std::max(0.0, missed) * period_s + to_queue_s,
+                              stretch * air.frame_s};
+  const double at_s = cell.calendar.place(now_s, first, period_s, later_costs(robot));
+  air.asked = {*std::exchange(from_s, at_s - to_queue_s), at_s - to_queue_s};
+}
+
+}  // namespace leash::relay

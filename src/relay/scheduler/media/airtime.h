@@ -1,0 +1,96 @@
+// Books each radio cell's air as slots are booked, and staggers the frames within it.
+//
+// Robots that name no cell are taken to share one, which limits nothing until their frames queue.
+// The line from the relay's site to shared servers is booked in the same way.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/fading_mean.h"
+#include "base/hysteresis.h"
+#include "relay/robots/fleet.h"
+#include "relay/scheduler/fairness/shares.h"
+#include "relay/scheduler/media/calendar.h"
+#include "relay/scheduler/media/resource.h"
+
+namespace leash::relay {
+
+// How far a resource falls short of what robots want of it.
+struct Lack {
+  void update(double wanted, double room);
+
+  FadingMean<> share;
+  Hysteresis full{0.1, 0.03};
+};
+
+// What one of a robot's frames takes of a resource.
+struct Crossing {
+  Resource* resource = nullptr;
+  double cost = 0;
+};
+// Its radio cell, and then the line.
+std::array<Crossing, 2> crossings_of(const RobotLink& robot);
+
+struct RadioCell {
+  std::string name;
+  std::uint32_t hash = 0;
+  Resource air;
+  Calendar calendar;
+  double next_trial_s = -HUGE_VAL;
+  // As of the last sweep.
+  Instant jammed = Instant::min();  // When it last was.
+  int robots_wanting = 0;
+  double heartbeats = 0;  // Their air.
+  double wanted = 0;      // The air that they would use, with the slots that they could have.
+  std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
+  Lack lack;
+};
+
+class Airtime {
+ public:
+  void on_heartbeat(Instant now, RobotLink& robot);
+  static void on_frame(Instant now, RobotLink& robot, bool read_late = false);
+  void on_offer(const ServerLink& server);
+  void on_answer(const RobotLink& robot, const Job& job);
+  // Corrects each cell's capacity, and divides it among its robots by weight.
+  void sweep(Instant now, Fleet& fleet, const Shares& shares);
+  // Relays divide a cell by what their robots want of it.
+  void describe(Instant now, wire::Census& census) const;
+  void share_with(Instant now, const std::map<std::string_view, const wire::Census*>& others);
+  static void describe(const RobotLink& robot, RobotView& view);
+
+  // What the line carries for this relay, while that holds robots back.
+  [[nodiscard]] std::optional<double> line_mbit_s() const;
+
+  // Starts the count of turns anew.
+  void reset();
+  // Of the robot's turn at its sparest, as in Resource.
+  static bool admits(const RobotLink& robot);
+  static bool keeps(const RobotLink& robot);
+  static void book(const RobotLink& robot);
+  // Sets the densest stride that each of these turns has the air for. Once the pool has chosen
+  // among those, book_strides() books them.
+  static void allow_strides(std::span<RobotLink* const> robots);
+  static void book_strides(std::span<RobotLink* const> robots);
+
+  // Whether a frame that is overdue may be followed by another at once.
+  static bool has_room_for_retries(const RobotLink& robot);
+  // Moves the frame that the robot is to be asked for to a time when its cell is free. One with no
+  // turn may be asked for none.
+  static void stagger(Instant now, RobotLink& robot);
+
+ private:
+  std::map<std::string, std::shared_ptr<RadioCell>, std::less<>> cells_;
+  Resource line_;  // In Mbit/s.
+  Lack line_lack_;
+  double far_frame_mbit_ = 0;
+  FadingMean<> far_share_;  // Of the calls.
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,1 @@
+leash_test(base leash_base)

@@ -1,0 +1,127 @@
+"""Deploys two sites with a shared pool and one archive, as docs/sites.md says.
+
+Each node has a machine, whose disk is the folder of its name.
+"""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from deployed import build
+from history_record import ROBOTS, ROS, SERVERS, SITES, SPEED
+from machines import Machines
+from program import Leash
+from witness import now_us
+
+HERE = Path(__file__).resolve().parent
+LOOPBACK_DDS = ("CYCLONEDDS_URI=<General><Interfaces><NetworkInterface address='127.0.0.1'/>"
+                "</Interfaces></General>")
+
+
+class Region:
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        self.folder, self.leash = folder, Leash(folder / "prefix/bin/leash")
+        build(shutil.copytree(HERE / "history", folder / "programs"), folder / "prefix")
+        self.machines = Machines(folder, stack)
+        self.commands: dict[str, list[str | Path]] = {}  # By MACHINE, or MACHINE.PART.
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.keyrings = folder / "keyrings"
+        self.keyrings.mkdir()
+        self.relays: dict[str, list[str]] = {}
+        self.began_us = now_us()
+        for site in SITES:
+            self._add_site(site)
+        self._add_machine("archive")
+        shutil.copytree(self.keyrings, folder / "archive/keyrings")
+        self._configure("archive", "archive", "folder = 'logs'", "keyring = 'keyrings'",
+                        "hardware = 'pretend'")
+        self._add_machine("desk")
+        self._issue("desk", "", "desk", "operator")
+        self._issue("desk", "leeds", "visitor", "operator")
+        self._issue("desk", "leeds", "leaver", "operator")
+        self._issue("desk", "", "zone", "pool")
+        for index, machine in enumerate(SERVERS):
+            self._add_server(index, machine)
+        for index, machine in enumerate(ROBOTS):
+            self._add_robot(index, machine)
+
+    def boot(self, name: str) -> None:
+        self.running[name] = self.machines.start(name, name.partition(".")[0], *self.commands[name])
+
+    def end(self, name: str, how: signal.Signals) -> int:
+        self.running[name].send_signal(how)
+        return self.running[name].wait()
+
+    def _add_machine(self, machine: str, interfaces: int = 1) -> str:
+        (self.folder / machine).mkdir()
+        self.machines.add(machine, interfaces)
+        return self.machines.addresses[machine][0]
+
+    def _issue(self, machine: str, site: str, name: str, role: str) -> None:
+        self.leash.must("keys", "issue", self.keyrings / f"{site}.toml" if site else self.keyrings,
+                        name, "--role", role, "--out", self.folder / machine)
+
+    def _configure(self, machine: str, role: str, *lines: str) -> Path:
+        config = self.folder / machine / "node.toml"
+        config.write_text("\n".join([*lines, ""]))
+        self.commands[machine] = [self.leash.path, role, config]
+        return config
+
+    def _add_site(self, site: str) -> None:
+        keyring = self.keyrings / f"{site}.toml"
+        self.relays[site] = [f"{self._add_machine(relay)}:7300" for relay in SITES[site]]
+        self.leash.must("keys", "init", keyring)
+        self.leash.must("keys", "site", keyring, "--planned-slots", "8",
+                        *(word for at in self.relays[site] for word in ("--relay", at)))
+        for relay, at in zip(SITES[site], self.relays[site]):
+            shutil.copy(keyring, self.folder / relay)
+            self._configure(relay, "relay", f"name = '{relay}'", f"address = '{at}'",
+                            f"http = '{at}'", f"keyring = '{site}.toml'",
+                            f"relays = {self.relays[site]}")
+
+    def _add_server(self, index: int, machine: str) -> None:
+        self._add_machine(machine)
+        if machine.startswith("pod"):
+            shutil.copy(self.folder / "desk/zone.key", self.folder / machine)
+            lines = ["key = 'zone.key'", f"replica = '{machine}'"]
+        else:
+            self._issue(machine, "leeds", machine, "server")
+            lines = [f"key = '{machine}.key'",
+                     f"relays = {self.relays['york' if machine == 'stray' else 'leeds']}"]
+        self.commands[f"{machine}.model"] = ["/usr/bin/python3", HERE / "history/model.py",
+                                             str(index), SERVERS[machine].version, str(SPEED)]
+        self._configure(machine, "server", *lines, "slots = 8", "[model]",
+                        "url = 'ws://127.0.0.1:8000'", "image = { width = 16, height = 16 }")
+
+    def _add_robot(self, index: int, machine: str) -> None:
+        robot, programs = ROBOTS[machine], self.folder / "programs/build"
+        self._add_machine(machine, robot.radios)
+        self._issue(machine, robot.key_of, robot.name, "robot")
+        base = (["base_timeout_ms = 50", "[ros]", "cmd_vel_timeout_ms = 40",
+                 "discovery = 'loopback'", "image_stamp_lag_ms = 0"] if machine == ROS else
+                ["[keeper]", "udp = '127.0.0.1:7000'"])
+        config = self._configure(
+            machine, "robot", f"key = '{robot.name}.key'", f"relays = {self.relays[robot.site]}",
+            "hardware = 'pretend'", *["interfaces = ['net0', 'net1']"] * (robot.radios > 1),
+            "[log]", "folder = 'log'", "images_mb = 0",
+            f"archive = '{self.machines.addresses['archive'][0]}:7310'",
+            "[limits]", "max_turn_accel = 400", "turn_brake = 400", *base)
+        module = next(self.folder.glob("prefix/lib/**/leash/__init__.pyi")).parent.parent
+        python = ["env", f"PYTHONPATH={module}:{self.folder}/prefix/share/leash/examples/robot",
+                  "/usr/bin/python3"]
+        if machine == ROS:
+            picture = self.folder / "grey.jpg"
+            picture.write_bytes(subprocess.check_output(
+                [*python, "-c", "import os, pretend; os.write(1, pretend.take_picture())"]))
+            node: list[str | Path] = ["chrt", "-f", "30", "env", LOOPBACK_DDS,
+                                      programs / "ros-node"]
+            self.commands[f"{machine}.base"] = [*node, "base", str(self.began_us), picture,
+                                                f"robot {index}"]
+            for role in ("stop", "hold", "limit"):
+                self.commands[f"{machine}.{role}"] = [*node, role]
+        else:
+            self.commands[f"{machine}.base"] = ["chrt", "-f", "45", programs / "keeper"]
+            self.commands[machine] = [*python, HERE / "history/robot.py", config,
+                                      str(self.began_us), f"robot {index}"]
