@@ -4,5 +4,5 @@ target_include_directories(leash_vda5050 PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOU
 target_compile_definitions(leash_vda5050 PRIVATE LEASH_MQTT=$<BOOL:${LEASH_MQTT}>)
 if(LEASH_MQTT)
   find_library(MOSQUITTO_LIBRARY mosquitto REQUIRED)
-  target_link_libraries(leash_vda5050 PRIVATE "${MOSQUITTO_LIBRARY}")
+  target_link_libraries(leash_vda5050 PRIVATE "${MOSQUITTO_LIBRARY}" OpenSSL::SSL)
 endif()

@@ -3,7 +3,10 @@
 #if LEASH_MQTT
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <mosquitto.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
@@ -151,12 +154,45 @@ class Broker::Line {
     session_.kept_from_children = io::keep_from_children(mosquitto_socket(handle()));
   }
 
+  // The library's own check of names would let a wildcard or a common name pass for an address.
   void secure() {
-    const auto ask_no_passphrase = [](char*, int, int, void*) { return 0; };
-    check(mosquitto_tls_set(handle(), unless_empty(settings_.ca_file),
-                            settings_.ca_file.empty() ? "/etc/ssl/certs" : nullptr,
-                            unless_empty(settings_.certificate_file),
-                            unless_empty(settings_.key_file), ask_no_passphrase));
+    SSL_CTX* tls = tls_.get();
+    const auto need = [](bool done, std::string_view what) {
+      ERR_clear_error();
+      if (!done) throw std::runtime_error(fmt::format("TLS cannot use {}", what));
+    };
+    need(tls != nullptr, "OpenSSL");
+    SSL_CTX_set_min_proto_version(tls, TLS1_2_VERSION);
+    SSL_CTX_set_cert_store(tls, X509_STORE_new());
+    need(SSL_CTX_load_verify_locations(tls, unless_empty(settings_.ca_file),
+                                       settings_.ca_file.empty() ? "/etc/ssl/certs" : nullptr) == 1,
+         "ca_file, which must be in PEM");
+    if (!settings_.certificate_file.empty()) {
+      SSL_CTX_set_default_passwd_cb(tls, [](char*, int, int, void*) { return 0; });
+      need(SSL_CTX_use_certificate_chain_file(tls, settings_.certificate_file.c_str()) == 1,
+           "certificate_file, which must be in PEM");
+      need(SSL_CTX_use_PrivateKey_file(tls, settings_.key_file.c_str(), SSL_FILETYPE_PEM) == 1 &&
+               SSL_CTX_check_private_key(tls) == 1,
+           "key_file, which must be the certificate's, in PEM with no passphrase");
+    }
+    X509_VERIFY_PARAM* wanted = SSL_CTX_get0_param(tls);
+    need(X509_VERIFY_PARAM_set1_ip_asc(wanted, settings_.host.c_str()) == 1 ||
+             X509_VERIFY_PARAM_set1_host(wanted, settings_.host.c_str(), 0) == 1,
+         "the broker's name");
+    SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_cert_verify_callback(tls, verify, this);
+    check(mosquitto_int_option(handle(), MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 0));
+    check(mosquitto_void_option(handle(), MOSQ_OPT_SSL_CTX, tls));
+  }
+
+  static int verify(X509_STORE_CTX* chain, void* line) {
+    if (X509_verify_cert(chain) == 1) return 1;
+    const int error = X509_STORE_CTX_get_error(chain);
+    of(line).refuse(
+        error == X509_V_ERR_HOSTNAME_MISMATCH || error == X509_V_ERR_IP_ADDRESS_MISMATCH
+            ? "its certificate lacks that host name or address; put it in the subjectAltName"
+            : fmt::format("certificate verify failed: {}", X509_verify_cert_error_string(error)));
+    return 0;
   }
 
   void listen() {
@@ -258,6 +294,8 @@ class Broker::Line {
   std::atomic<bool> closing_ = false;
   std::promise<void> ended_;
   std::future<void> has_ended_ = ended_.get_future();
+  // One serves every dial, since the library never frees one whose dial has failed.
+  const std::shared_ptr<SSL_CTX> tls_{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
   Session session_;  // Only the thread touches it.
 };
 

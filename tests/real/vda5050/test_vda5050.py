@@ -175,6 +175,21 @@ def test_a_robot_that_cannot_connect_says_why_and_still_works(site):
     assert not manager.heard("connection")
 
 
+@pytest.mark.parametrize("name, others", [("broker", "DNS:*.0.0.1"), ("127.0.0.1", "IP:127.0.0.2")])
+def test_only_an_address_in_a_certificate_passes_for_an_address(site, name, others):
+    manager = FleetManager(site)
+    manager.broker.kill()
+    manager.broker.wait()
+    run("openssl", "req", "-x509", "-key", "broker.key", "-subj", f"/CN={name}", "-CA", "ca.crt",
+        "-CAkey", "ca.key", "-addext", f"subjectAltName={others}", "-out", "broker.crt",
+        cwd=site.folder)
+    manager.start_broker()
+    robot = site.robot(task="", rest=manager.table())
+    assert wait_for(lambda: "subjectAltName" in robot.said() or "takes VDA" in robot.said(),
+                    PATIENCE_S), robot.said()
+    assert "takes VDA" not in robot.said()
+
+
 def test_a_ros_robot_is_a_vehicle_too(make_site):
     isolate()
     site = make_site()
