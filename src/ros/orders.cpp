@@ -45,10 +45,10 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
                             read.error().message));
   }
   review();
-  restraints.set_note(rules_->note());
+  restraints.set_note(kNoteFile, rules_->note());
 }
 
-Orders::~Orders() { robot_.restraints().set_note(rules_->note()); }
+Orders::~Orders() { robot_.restraints().set_note(kNoteFile, rules_->note()); }
 
 Instant Orders::read_clocks() {
   for (;;) {
@@ -74,7 +74,7 @@ void Orders::obey(const std::function<void(Instant)>& event) {
   });
   tell_base();
   for (std::size_t i = 0; i < topics_.size(); ++i) topics_[i].mark.set(marked[i]);
-  if (auto note = rules_->take_note(now)) robot_.restraints().set_note(*std::move(note));
+  if (auto note = rules_->take_note(now)) robot_.restraints().set_note(kNoteFile, *std::move(note));
   if (was_catching_up == verdict_.catching_up) return;
   voice_.inform(verdict_.catching_up
                     ? "an order may have been missed, so the robot waits for it to come again"

@@ -432,6 +432,36 @@ TEST_F(RestraintsTest, ANoteIsNeverSavedBeforeTheRestraintsThatItTellsOf) {
               testing::ElementsAre(testing::_, "restraints.json.new", "note.new"));
 }
 
+TEST_F(RestraintsTest, AHoldWaitsForNoOtherFile) {
+  spare.clear();
+  restart();
+  disk.hangs = true;
+  restraints->set_speed_limit(0.5);
+  EXPECT_TRUE(test::eventually([&] { return !disk.created.all().empty(); }));
+  restraints->change([](orders::Set& set) {
+    set.impose({orders::Source::kOtherComputer, orders::Effect::kLimit, "a"}, {300'000});
+  });
+  restraints->set_hold(true);
+  disk.hangs = false;
+  disk.hangs.notify_all();
+  restraints.reset();
+  EXPECT_THAT(disk.created.all(), testing::ElementsAre(testing::_, "held", "restraints.json.new"));
+}
+
+TEST_F(RestraintsTest, AKillBeforeTheListIsRenamedLiftsNothing) {
+  restart();
+  restraints->change([](orders::Set& set) {
+    set.impose({orders::Source::kFleetPause, orders::Effect::kHold});
+  });
+  restraints.reset();
+  std::filesystem::remove(disk.path() / "restraints.json");
+  std::filesystem::rename(spare / "restraints.json", spare / "restraints.json.new");
+  for (int boot = 0; boot < 2; ++boot) {
+    restart();
+    EXPECT_TRUE(restraints->take().held);
+  }
+}
+
 TEST_F(RestraintsTest, NoKillLetsAnEarlierWordUndoALimitThatKeepsChanging) {
   const orders::Key key{orders::Source::kOtherComputer, orders::Effect::kLimit, "a"};
   const auto saved = [&](const std::string& file) {

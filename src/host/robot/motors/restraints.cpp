@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/try.h"
 #include "host/entropy.h"
+#include "host/patience.h"
 #include "io/disk/posix_disk.h"
-#include "log/read/outline.h"
 
 namespace leash::host {
 namespace {
@@ -19,7 +20,6 @@ namespace {
 // Only a kill this soon after its file was taken away can lose a restraint.
 constexpr Duration kLookPeriod = 200ms;
 constexpr const char* kSpareIsBehind = "spare_is_behind";
-constexpr const char* kPairId = "restraints.id";
 constexpr const char* kHeld = "held";
 constexpr const char* kList = "restraints.json";
 // A limit may change many times a second, and the log's syncs share the disk.
@@ -45,15 +45,23 @@ Result<std::string> read_note(io::Disk& disk, const std::string& file) {
   return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
 }
 
-// The log's folder is still the one beside which the spare was written, and its newest boot is of
-// 0.3.0 or before, which lifts restraints there alone. A backup of such a boot has another id.
-bool older_release_ran_since(io::Disk& spare, io::Disk& disk) {
-  const std::string id = read_note(spare, kPairId).value_or("");
-  if (id.empty() || read_note(disk, kPairId) != id) return false;
-  const auto segments = log::list_segments(disk).value_or(std::vector<log::Segment>());
-  if (segments.empty()) return false;
-  const log::Opening newest = log::read_opening(disk, segments.back());
-  return newest.tick && newest.recap.format() < 2;
+std::string draft_of(const std::string& file) { return file + ".new"; }
+
+Result<std::unique_ptr<io::File>> make_draft(io::Disk& disk, const std::string& file) {
+  TRY(disk.remove(draft_of(file)));
+  return disk.create(draft_of(file));
+}
+
+double to_m_s(std::int32_t um_s) { return um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6; }
+
+// A draft counts too, since it is on the disk a sync or two sooner. False if there is neither.
+bool load_lists(io::Disk* disk, orders::Set& set) {
+  if (disk == nullptr) return false;
+  const std::string draft = read_note(*disk, draft_of(kList)).value_or("");
+  if (!draft.empty()) set.load(draft);
+  if (!may_have(disk, kList)) return !draft.empty();
+  set.load(read_note(*disk, kList).value_or(""));
+  return true;
 }
 
 Result<> save_flag(io::Disk& disk, const std::string& file, bool on, bool changed) {
@@ -84,7 +92,9 @@ Result<orders::Set> read_saved_restraints(const std::filesystem::path& log_folde
     const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
     m_s = std::min(m_s, TRY(LimitFile(*disk).load()));
     for (const io::FileInfo& file : TRY(disk->list())) {
-      if (file.name == kList) set.load(TRY(read_note(*disk, kList)));
+      if (file.name == kList || (file.name == draft_of(kList) && file.bytes > 0)) {
+        set.load(TRY(read_note(*disk, file.name)));
+      }
       if (file.name == kHeld) set.impose(own(orders::Effect::kHold));
       if (file.name.starts_with(kStopMark)) set.impose({orders::Source::kStopNode});
     }
@@ -106,8 +116,6 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
     : first_{0, disk},
       spare_folder_(std::move(spare)),
       spare_at_start_(io::open_disk(spare_folder_).value_or(nullptr)),
-      spare_is_outdated_(spare_at_start_ && older_release_ran_since(*spare_at_start_, disk)),
-      pair_id_(fmt::format("{:016x}\n", entropy())),
       warn_(std::move(warn)),
       how_to_lift_others_(how_to.lift_others),
       set_(static_cast<std::uint32_t>(entropy())),
@@ -125,7 +133,7 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
         "; to lift it: " + how_to.lift_limit;
     warn_(if_limit_inherited_);
   }
-  saved_tightenings_ = tightenings_.load();
+  saved_tightenings_ = tried_tightenings_ = tightenings_;
   timer_.set(clock.now() + kLookPeriod);
   thread_ = std::jthread([this] { loop_.run(); });
   pthread_setname_np(thread_.native_handle(), "leash-restraint");
@@ -134,20 +142,37 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
 Restraints::~Restraints() {
   loop_.stop();
   thread_.join();
-  save(loop_.clock().now() + 1h);  // By then the limit is steady, and so is saved exactly.
+  lead_ += 1h;
+  save();
+}
+
+Restraints::Receipt Restraints::ask_for_receipt() {
+  const Receipt receipt = ++receipts_;
+  changed_.ring();
+  return receipt;
+}
+
+bool Restraints::flush(Duration patience) {
+  const auto job = std::make_shared<std::packaged_task<void()>>([this] {
+    lead_ += 1h;
+    save();
+  });
+  const std::future<void> done = job->get_future();
+  loop_.post([job] { (*job)(); });
+  return wait_patiently(
+      patience, [&](Duration time) { return done.wait_for(time) == std::future_status::ready; });
 }
 
 Result<double> Restraints::load_limit() {
   const double m_s = TRY(first_.limit.load());
-  if (!spare_at_start_ || spare_is_outdated_) return m_s;
+  if (!spare_at_start_) return m_s;
   return std::min(m_s, TRY(LimitFile(*spare_at_start_).load()));
 }
 
 void Restraints::load_list() {
   for (io::Disk* disk : {&first_.disk, spare_at_start_.get()}) {
-    if (may_have(disk, kList)) set_.load(read_note(*disk, kList).value_or(""));
+    if (load_lists(disk, set_)) list_ = set_.save();
   }
-  if (may_have(&first_.disk, kList) || may_have(spare_at_start_.get(), kList)) list_ = set_.save();
   listed_ = set_;
   if (count_listed(set_) > 0) warn_(inherited());
   change([](orders::Set&) {});
@@ -164,8 +189,7 @@ Restraints::Flag& Restraints::add_mark(std::string file, std::string if_inherite
 
 Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
                                   std::optional<orders::Key> key) {
-  const bool saved = may_have(&first_.disk, file) ||
-                     (!spare_is_outdated_ && may_have(spare_at_start_.get(), file));
+  const bool saved = may_have(&first_.disk, file) || may_have(spare_at_start_.get(), file);
   if (saved) warn_(if_inherited);
   const std::lock_guard lock(flags_mutex_);
   Flag& flag = flags_.emplace_back();
@@ -174,27 +198,24 @@ Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
   flag.file_ = std::move(file);
   flag.if_inherited_ = std::move(if_inherited);
   flag.on_ = flag.inherited_ = flag.to_save_ = saved;
-  flag.unsaved_.at(1) = spare_is_outdated_;
   return flag;
 }
 
-Result<std::string> Restraints::open_note(std::string file) {
+Result<std::string> Restraints::open_note(const std::string& file) {
   Result<std::string> text = read_note(first_.disk, file);
   // The spare is written first, so it is the later, unless it could not be written.
-  if (!spare_is_outdated_ && may_have(spare_at_start_.get(), file)) {
+  if (may_have(spare_at_start_.get(), file)) {
     Result<std::string> spare = read_note(*spare_at_start_, file);
     const bool in_doubt =
         (!spare || !text || *spare != *text) && may_have(&first_.disk, kSpareIsBehind);
     text = in_doubt ? fail("its two copies differ") : std::move(spare);
   }
-  const std::lock_guard lock(flags_mutex_);
-  note_.file = std::move(file);
   return text;
 }
 
-void Restraints::set_note(std::string text) {
+void Restraints::set_note(const std::string& file, std::string text) {
   const std::lock_guard lock(flags_mutex_);
-  note_.text = std::move(text);
+  notes_[file] = std::move(text);
   changed_.ring();
 }
 
@@ -338,33 +359,64 @@ void Restraints::update_flags(Instant now) {
   }
 }
 
-void Restraints::save(Instant now) {
-  constexpr Duration kRetry = 1s;
+// What restrains the robot further goes to one Shelf, ahead of all else. So this is called between
+// any two syncs of the rest. Whatever fails here is tried again with the rest.
+void Restraints::save_stricter(Instant now) {
   const std::uint64_t tightenings = tightenings_;
-  // This comes first, so that the note tells of no restraint that is yet to be saved.
+  if (std::exchange(tried_tightenings_, tightenings) == tightenings) return;
+  Shelf& shelf = spare_ ? *spare_ : first_;
+  const auto saves_flags = [&] {
+    update_flags(now);
+    return save_flags(shelf).has_value();
+  };
+  saves_flags();
+  const bool limit = shelf.limit.save(now, to_m_s(limit_um_s_)).has_value();
+  const bool flags = saves_flags();
+  if (writes_list_ == &shelf) {
+    tried_tightenings_ = 0;
+    return;
+  }
+  update_list(now);
+  if (save_list(shelf, now) && flags && limit) note_saved(tightenings);
+}
+
+void Restraints::note_saved(std::uint64_t tightenings) {
+  saved_tightenings_ = std::max(saved_tightenings_.load(), tightenings);
+}
+
+void Restraints::save() {
+  constexpr Duration kRetry = 1s;
+  const Instant now = loop_.clock().now() + lead_;
+  const Receipt receipts = receipts_;
+  const std::uint64_t tightenings = tightenings_;
+  // This comes first, so that a note tells of no restraint that is yet to be saved.
   std::unique_lock lock(flags_mutex_);
-  const Note note = note_;
+  const Notes notes = notes_;
   lock.unlock();
+  save_stricter(now);
   update_list(now);
   update_flags(now);
-  const Result<> spared = save_spare(now, note);
+  const Result<> spared = save_spare(now, notes);
   // A restart inherits what either copy holds.
-  const bool in_spare = spared && spare_ && !spare_is_outdated_;
-  if (in_spare) saved_tightenings_ = tightenings;
+  const bool in_spare = spared && spare_;
+  if (in_spare) note_saved(tightenings);
   const bool is_behind = !spared && (spare_ || spare_at_start_);
   if (is_behind != may_have(&first_.disk, kSpareIsBehind)) {
     std::ignore = save_flag(first_.disk, kSpareIsBehind, is_behind, true);
   }
-  const Result<> saved = save_on(first_, now, note);
-  if (saved) saved_tightenings_ = tightenings;
+  const Result<> saved = save_on(first_, now, notes);
+  if (saved) {
+    note_saved(tightenings);
+    saved_receipts_ = receipts;
+  }
   saving_fails_ = !saved && !in_spare;
   if (!saved) {
-    timer_.set(now + kRetry);
+    timer_.set(now + kRetry - lead_);
     return warnings_.say(
         now, "a restart now would forget the last limit, hold, fault or stop, or its lifting: " +
                  saved.error().message);
   }
-  timer_.set(std::min(first_.limit.next_due(), now + kLookPeriod));
+  timer_.set(std::min(first_.limit.next_due(), now + kLookPeriod) - lead_);
   if (!spared && !std::exchange(told_of_spare_, true)) {
     warn_(fmt::format(
         "limits, faults and stops have no second copy, so moving the log's folder would lift "
@@ -373,10 +425,10 @@ void Restraints::save(Instant now) {
   }
 }
 
-Result<> Restraints::save_spare(Instant now, const Note& note) {
+Result<> Restraints::save_spare(Instant now, const Notes& notes) {
   if (!spare_) {
     std::unique_lock lock(flags_mutex_);
-    const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !note.text.empty() ||
+    const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !notes.empty() ||
                             !list_.empty() || std::ranges::any_of(flags_, &Flag::is_set);
     lock.unlock();
     if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
@@ -384,20 +436,25 @@ Result<> Restraints::save_spare(Instant now, const Note& note) {
     // A limit that cannot be read is written over.
     std::ignore = spare_.emplace(Shelf{1, *spare_disk_}).limit.load();
   }
-  return save_on(*spare_, now, note);
+  TRY(save_on(*spare_, now, notes));
+  if (!spare_->list_draft) spare_->list_draft = TRY(make_draft(spare_->disk, kList));
+  return {};
 }
 
-Result<> Restraints::save_on(Shelf& shelf, Instant now, const Note& note) {
-  const std::int32_t um_s = limit_um_s_;
-  const Result<> limit =
-      shelf.limit.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
-  const Result<> list = save_text(shelf, kList, list_);
-  const Result<> flags = save_flags(shelf);
+Result<> Restraints::save_on(Shelf& shelf, Instant now, const Notes& notes) {
+  const auto then_stricter = [&](Result<> saved) {
+    save_stricter(now);
+    return saved;
+  };
+  save_stricter(now);
+  const Result<> flags = then_stricter(save_flags(shelf));
+  const Result<> limit = then_stricter(shelf.limit.save(now, to_m_s(limit_um_s_)));
+  const Result<> list = then_stricter(save_list(shelf, now));
   TRY(limit);
   TRY(list);
   TRY(flags);
-  TRY(save_text(shelf, note.file, note.text));
-  return spare_ ? save_text(shelf, kPairId, pair_id_) : Result<>();
+  for (const auto& [file, text] : notes) TRY(then_stricter(save_text(shelf, now, file, text)));
+  return {};
 }
 
 Result<> Restraints::save_flags(Shelf& shelf) {
@@ -416,19 +473,30 @@ Result<> Restraints::save_flags(Shelf& shelf) {
   return all;
 }
 
-Result<> Restraints::save_text(Shelf& shelf, const std::string& file, std::string text) {
+Result<> Restraints::save_list(Shelf& shelf, Instant now) {
+  const Shelf* outer = std::exchange(writes_list_, &shelf);
+  Result<> saved = save_text(shelf, now, kList, list_);
+  writes_list_ = outer;
+  return saved;
+}
+
+Result<> Restraints::save_text(Shelf& shelf, Instant now, const std::string& file,
+                               std::string text) {
   io::Disk& disk = shelf.disk;
   std::string& written = shelf.written[file];
   if (text.empty() || (text == written && TRY(disk.size_of(file)) == text.size())) {
     return {};
   }
   written.clear();
-  const std::string draft = file + ".new";
-  TRY(disk.remove(draft));
-  const std::unique_ptr<io::File> writer = TRY(disk.create(draft));
+  std::unique_ptr<io::File> writer = file == kList ? std::move(shelf.list_draft) : nullptr;
+  if (!writer || !TRY(disk.size_of(draft_of(file)))) {
+    writer = TRY(make_draft(disk, file));
+    save_stricter(now);
+  }
   TRY(writer->append(text));
   TRY(writer->sync());
-  TRY(disk.rename(draft, file));
+  save_stricter(now);
+  TRY(disk.rename(draft_of(file), file));
   written = std::move(text);
   return {};
 }

@@ -66,7 +66,7 @@ class Restraints {
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
   // `disk` is the log's folder, which people move and empty, so `spare` is a folder for a second
   // copy. It is made once there is a restraint or a note, and whatever either of them holds is
-  // inherited. But if a release that knows of no spare has run on `disk` since, that alone counts.
+  // inherited.
   Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, const HowTo& how_to,
              std::filesystem::path spare = {});
   // Saves what is left.
@@ -77,11 +77,18 @@ class Restraints {
   Flag& add_flag(std::string file, std::string if_inherited);
   Flag& add_mark(std::string file, std::string if_inherited);
 
-  // A note says who gave the restraints. It is saved after them, so it may be the older. There is
-  // one at most. The first call is for start-up, and gives what was saved, or an empty text. The
-  // second is not for a signal handler.
-  Result<std::string> open_note(std::string file);
-  void set_note(std::string text);
+  // A note says who gave the restraints. It is saved after them, so it may be the older. The first
+  // call is for start-up, and gives what was saved, or an empty text. The second is not for a
+  // signal handler.
+  Result<std::string> open_note(const std::string& file);
+  void set_note(const std::string& file, std::string text);
+
+  // Stands for every restraint, lift and note so far, but for those that are saved late on purpose.
+  using Receipt = std::uint64_t;
+  Receipt ask_for_receipt();
+  [[nodiscard]] bool has_saved(Receipt receipt) const { return saved_receipts_ >= receipt; }
+  // For an exit. It saves all, with nothing put off. False if the disk has not answered in time.
+  bool flush(Duration patience);
 
   // These two are the robot's own software's.
   void set_hold(bool hold);
@@ -107,11 +114,9 @@ class Restraints {
     io::Disk& disk;
     LimitFile limit{disk};
     std::map<std::string, std::string> written;  // Texts, by their files.
+    std::unique_ptr<io::File> list_draft;        // Made ahead, which saves the list a sync.
   };
-  struct Note {
-    std::string file;
-    std::string text;
-  };
+  using Notes = std::map<std::string, std::string>;  // By their files.
 
   Result<double> load_limit();
   void load_list();
@@ -121,17 +126,18 @@ class Restraints {
   void write_atomics(const orders::Set& before);
   void update_list(Instant now);
   void update_flags(Instant now);
-  void save(Instant now);
-  Result<> save_spare(Instant now, const Note& note);
-  Result<> save_on(Shelf& shelf, Instant now, const Note& note);
+  void note_saved(std::uint64_t tightenings);
+  void save();
+  void save_stricter(Instant now);
+  Result<> save_spare(Instant now, const Notes& notes);
+  Result<> save_on(Shelf& shelf, Instant now, const Notes& notes);
   Result<> save_flags(Shelf& shelf);
-  static Result<> save_text(Shelf& shelf, const std::string& file, std::string text);
+  Result<> save_list(Shelf& shelf, Instant now);
+  Result<> save_text(Shelf& shelf, Instant now, const std::string& file, std::string text);
 
   Shelf first_;
   const std::filesystem::path spare_folder_;
   const std::unique_ptr<io::Disk> spare_at_start_;  // For reading. Null if there was none.
-  const bool spare_is_outdated_;
-  const std::string pair_id_;  // Both shelves hold it, and no earlier backup does.
   std::unique_ptr<io::Disk> spare_disk_;
   std::optional<Shelf> spare_;
   bool told_of_spare_ = false;
@@ -152,17 +158,23 @@ class Restraints {
   std::atomic<bool> saving_fails_ = false;
   std::uint64_t awaited_tightenings_ = 0;  // These two are the tick thread's.
   Tick ticks_unsaved_ = 0;
-  std::string list_;  // These three are the saving thread's. Empty while there has been no list.
+  std::atomic<Receipt> receipts_ = 0;
+  std::atomic<Receipt> saved_receipts_ = 0;
+  std::string list_;  // These six are the saving thread's. Empty while there has been no list.
+  const Shelf* writes_list_ = nullptr;
+  std::uint64_t tried_tightenings_ = 0;
+  Duration
+      lead_{};  // Over the clock. After an hour every limit is steady, and no lift is rationed.
   Instant list_ages_at_;
   io::TokenBucket exact_lists_;
   mutable std::mutex flags_mutex_;  // Guards the next four, but never across a call to the disk.
   orders::Set set_;
   orders::Set listed_{0};  // What `list_` was made from.
   std::deque<Flag> flags_;
-  Note note_;
+  Notes notes_;
   io::Loop loop_;
-  io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
-  Doorbell changed_{loop_, [this] { save(loop_.clock().now()); }};
+  io::Timer timer_{loop_, [this] { save(); }};
+  Doorbell changed_{loop_, [this] { save(); }};
   Flag* held_ = nullptr;
   std::jthread thread_;
 };
