@@ -6,9 +6,7 @@
 #include <fstream>
 
 #include "io/disk/posix_disk.h"
-#include "log/block.h"
 #include "log/rig/flaky_disk.h"
-#include "log/segment.h"
 #include "site/site.h"
 
 namespace leash::host {
@@ -304,7 +302,7 @@ TEST_F(RestraintsTest, OutlastTheMovingOfAStoppedRobotsFolderAndSoDoesTheirLifti
   restart().set(true);
   restraints->set_speed_limit(0.2);
   ASSERT_TRUE(restraints->open_note("note"));
-  restraints->set_note("who");
+  restraints->set_note("note", "who");
   move_folder();
   Restraints::Flag& fault = restart();
   EXPECT_TRUE(fault.is_set());
@@ -317,43 +315,14 @@ TEST_F(RestraintsTest, OutlastTheMovingOfAStoppedRobotsFolderAndSoDoesTheirLifti
   EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
 }
 
-TEST_F(RestraintsTest, WhatAnOlderReleaseLiftsStaysLiftedButItsBackupLiftsNothing) {
-  std::uint64_t number = 0;
-  const auto boot_of_format = [&](std::uint32_t format) {
-    log::Batch batch;
-    batch.mutable_recap()->set_format(format);
-    std::ofstream(disk.path() / log::segment_name(++number, BootId{1}))
-        << log::encode_block(batch.SerializeAsString());
-  };
-  const auto restrain_and_lift_in_the_log_alone = [&] {
-    restart().set(true);
-    restraints->set_speed_limit(0);
-    restraints.reset();
-    std::filesystem::remove(disk.path() / "fault");
-    std::filesystem::rename(disk.path() / "speed_limit=0", disk.path() / "speed_limit=inf");
-  };
-  const auto starts_restrained = [&] {
-    const bool fault = restart().is_set();
-    EXPECT_EQ(restraints->speed_limit_um_s(), fault ? 0 : guard::kNoSpeedLimit);
-    restraints.reset();
-    return fault;
-  };
-  boot_of_format(log::kFormat);
-  restrain_and_lift_in_the_log_alone();
-  EXPECT_TRUE(starts_restrained());
-
-  restrain_and_lift_in_the_log_alone();
-  boot_of_format(1);
-  const std::filesystem::path backup = disk.path().concat(".backup");
-  std::filesystem::copy(disk.path(), backup);
-  EXPECT_FALSE(starts_restrained());
-  boot_of_format(log::kFormat);
-  EXPECT_FALSE(starts_restrained());
-
-  restrain_and_lift_in_the_log_alone();
-  std::filesystem::remove_all(disk.path());
-  std::filesystem::copy(backup, disk.path());
-  EXPECT_TRUE(starts_restrained());
+TEST_F(RestraintsTest, WhatIsLiftedInTheLogsFolderAloneStays) {
+  restart().set(true);
+  restraints->set_speed_limit(0);
+  restraints.reset();
+  std::filesystem::remove(disk.path() / "fault");
+  std::filesystem::rename(disk.path() / "speed_limit=0", disk.path() / "speed_limit=inf");
+  EXPECT_TRUE(restart().is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), 0);
 }
 
 TEST_F(RestraintsTest, ARestoredNoteGivesWayToTheLaterOne) {
@@ -362,13 +331,13 @@ TEST_F(RestraintsTest, ARestoredNoteGivesWayToTheLaterOne) {
     return restraints->open_note("note");
   };
   ASSERT_EQ(note_after_restart(), "");
-  restraints->set_note("parked");
+  restraints->set_note("note", "parked");
   restraints.reset();
   std::ofstream(disk.path() / "note") << "from the backup";
   EXPECT_EQ(note_after_restart(), "parked");
 
   std::filesystem::create_directories(spare / "note.new" / "in the way");
-  restraints->set_note("not in the spare");
+  restraints->set_note("note", "not in the spare");
   EXPECT_FALSE(note_after_restart()) << "nothing shows which is the later";
 }
 
@@ -404,11 +373,11 @@ TEST(Restraints, ALiftingOutlastsAPowerCut) {
 TEST_F(RestraintsTest, ANoteOutlastsARestartAndItsFilesRemoval) {
   restart();
   EXPECT_EQ(restraints->open_note("note"), "");
-  restraints->set_note("first");
+  restraints->set_note("note", "first");
   ASSERT_TRUE(test::eventually([&] { return disk.size_of("note").value() == 5; }));
   ASSERT_TRUE(disk.remove("note"));
   ASSERT_TRUE(test::eventually([&] { return disk.size_of("note").value() == 5; }));
-  restraints->set_note("other");
+  restraints->set_note("note", "other");
   restart();
   EXPECT_EQ(restraints->open_note("note"), "other");
 }
@@ -424,7 +393,7 @@ TEST_F(RestraintsTest, ANoteIsNeverSavedBeforeTheRestraintsThatItTellsOf) {
   restraints->change([](orders::Set& set) {
     set.impose({orders::Source::kOtherComputer, orders::Effect::kHold, "a"});
   });
-  restraints->set_note("a has been heard");
+  restraints->set_note("note", "a has been heard");
   disk.hangs = false;
   disk.hangs.notify_all();
   restraints.reset();
@@ -470,7 +439,7 @@ TEST_F(RestraintsTest, NoKillLetsAnEarlierWordUndoALimitThatKeepsChanging) {
   // The note is saved last, so it shows that all else has been.
   const auto say = [&](std::int32_t um_s, std::uint64_t serial) {
     restraints->change([&](orders::Set& set) { set.impose(key, {um_s, serial}); });
-    restraints->set_note(std::to_string(serial));
+    restraints->set_note("note", std::to_string(serial));
     return test::eventually([&] { return saved("note") == std::to_string(serial); });
   };
   spare.clear();

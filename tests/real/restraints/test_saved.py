@@ -13,7 +13,8 @@ def driving_robot(site):
 def test_a_hold_outlasts_a_kill_and_the_logs_folder(site):
     robot = driving_robot(site)
     robot.do("robot.set_hold(True)")
-    assert wait_for((robot.log / "held").exists, 10)
+    for copy in robot.log, site.folder / "robot-1.log.restraints":
+        assert wait_for((copy / "held").exists, 10)
     robot.kill()
     shutil.rmtree(robot.log)
     killed = now()
