@@ -174,6 +174,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A reload ended a node that was still starting](early-reload-ends-node.md) | fixed |
 | [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
 | [A restored relay took an order from a revoked operator](restored-relay-obeys-revoked-operator.md) | fixed |
+| [A wildcard or a common name passed for the broker's address](wildcard-certificate-passes-for-address.md) | fixed |
 | [After the master was restored whole, `retire` locked out a newer node](whole-restore-locks-out-newer-node.md) | fixed |
 | [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
 | [Doubled packets make a relay say that a sound key is wrong](doubled-handshake-blames-key.md) | fixed |
@@ -414,6 +415,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
 | [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
+| [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
 | [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
