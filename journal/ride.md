@@ -53,4 +53,5 @@ That is 99% of [the smooth roofline](far-slots.md#the-roofline) at 30 ms, and 93
 - **An erratic server's slots counted,** so sound servers booked denser strides and spilled onto it. That cost 11%.
 - **A relay short of processor time** drove a third less far when smooth, since each frame is its cost. It now goes for metres for 30 s after it sheds.
 - **At expiry 1,500, 225 servers drove 400 robots 6% less far than 204.** The larger pool could just make four fifths of them smooth, so the rest took turns, whose stops jolted as often as the gaps had.
-  Calls that are over 0.5 s apart now need meet only the bound on jolts. On a new seed, 100 robots on 56 servers went from 5,043 to 5,475 m, with 0.14 jolts a metre either way. Seven other pools changed by -0.3 to +1.3%.
+  We let calls that are over 0.5 s apart meet only the bound on jolts. On a new seed, 100 robots on 56 servers went from 5,043 to 5,475 m, with 0.14 jolts a metre either way. Seven other pools changed by -0.3 to +1.3%.
+  That was taken out again: in the outside check's `long-outages` the last robot then drove again after 8.0 s, against 1.9, and the longest wait rose from 22 to 44 s.

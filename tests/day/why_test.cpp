@@ -23,11 +23,10 @@ TEST(WhyDidItStop, TheRobotsLogHasTheRelaysCause) {
   const std::string run = folder / "run";
   ASSERT_THAT(test::run(fmt::format("sim {} --out {}", scenario, run)),
               testing::EndsWith("exit 0"));
-  const auto at = [&](const std::string& robot, int second = 35) {
-    return test::run(fmt::format("log at {}/logs/{}/0 00:00:{}Z", run, robot, second));
+  const auto at = [&](const std::string& robot) {
+    return test::run(fmt::format("log at {}/logs/{}/0 00:00:35Z", run, robot));
   };
-  // Its first turn is the last in line, and no answer comes before that.
-  EXPECT_THAT(at("gentle:0", 39), ContainsRegex("hindrance +the model's answers are outside"));
+  EXPECT_THAT(at("gentle:0"), ContainsRegex("hindrance +the model's answers are outside"));
   EXPECT_THAT(at("late:0"), ContainsRegex("hindrance +no server can answer this robot's frames"));
   EXPECT_THAT(at("pinned:0"), ContainsRegex("hindrance +the relay has no server"));
   std::string crowd;

@@ -33,21 +33,5 @@ TEST(Ride, GoesForMetresOnAPoolThatIsFarShortUnlessTheOperatorWantsItSmooth) {
   EXPECT_GT(smooth.metres, 0.6 * usual.metres);
 }
 
-TEST(Ride, MakesNobodyTakeTurnsToSmoothCallsThatSeldomJolt) {
-  const auto report_of = [](std::string_view ride) {
-    return Simulated(fmt::format(R"(
-      duration_s = 30
-      limits.expire_after_ms = 1500
-      relays = {{count = 1, ride = "{}"}}
-      robots = {{count = 50, camera_ms = 35, sync_ms = 10, delay_ms = 5, jitter_ms = 10}}
-      servers = {{count = 28, tail_from_ms = 452, cancel_step_ms = 0}})",
-                                 ride))
-        .report;
-  };
-  const audit::Report usual = report_of("auto");
-  EXPECT_GT(usual.metres, 0.97 * report_of("furthest").metres);
-  EXPECT_GT(usual.fresh_share, 0.92);
-}
-
 }  // namespace
 }  // namespace leash::sim
