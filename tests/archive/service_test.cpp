@@ -102,7 +102,9 @@ TEST_F(Archive, ACustodianGivesTheRingsRoomToTheLogThoughNoImageComes) {
   disk.set_full(true);
   const Custodian custodian(lent(disk), BootId{4}, {.keep = std::chrono::days(30)}, key,
                             [](const std::string&) {});
-  for (int i = 0; i < 3000 && files_of(disk) != written; ++i) std::this_thread::sleep_for(10ms);
+  // Reading the files meanwhile could meet one that was removed after it was listed.
+  const auto has_ring = [&] { return disk.list().value().size() > written.size(); };
+  for (int i = 0; i < 3000 && has_ring(); ++i) std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(files_of(disk) == written);
 }
 
