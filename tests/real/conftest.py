@@ -4,6 +4,7 @@ import os
 import pytest
 
 from rig import Site
+from rig.basics import HostStalled
 
 CORES_EACH = 2
 
@@ -16,8 +17,11 @@ def pytest_sessionstart():
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
-    if (yield).get_result().failed:
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    if call.excinfo and call.excinfo.errisinstance(HostStalled):
+        report.outcome, report.longrepr = "skipped", (*item.location[:2], str(call.excinfo.value))
+    if report.failed:
         item.failed = True
 
 

@@ -76,7 +76,7 @@ def test_a_keeper_is_driven_only_while_a_person_holds_the_key(site):
     assert "needs a person at a terminal" in site.said("script")
     person = Person(site).agrees(holds=False)
     os.write(person.keys, b" " * 50)  # As if pasted.
-    assert wait_for(lambda: len(firmware.commands) > 50, 60)
+    assert firmware.wait_for(lambda: len(firmware.commands) > 50, 60)
     assert not any(command.v or command.w for command in firmware.commands)
     person.holds = True
     assert set(person.advice()["limits"]) == {"max_speed", "brake", "max_turn_rate", "turn_brake"}
@@ -104,16 +104,16 @@ def test_late_or_tapped_keys_move_nothing(site):
     firmware = Firmware(site)
     site.robot_config("r", rest=firmware.config)
     person = Person(site).agrees(holds=False)
-    assert wait_for(lambda: len(firmware.commands) > 100, 60)
+    assert firmware.wait_for(lambda: len(firmware.commands) > 100, 60)
     for keys, times in (1, 2), (40, 10):  # Two taps, and what a stalled link has saved up.
         for _ in range(times):
             os.write(person.keys, b" " * keys)
             time.sleep(0.08)
         count = len(firmware.commands)
-        assert wait_for(lambda: len(firmware.commands) > count + 50, 60)
+        assert firmware.wait_for(lambda: len(firmware.commands) > count + 50, 60)
         assert not any(command.v or command.w for command in firmware.commands)
     person.holds = True
-    assert wait_for(lambda: any(command.v for command in firmware.commands), 60)
+    assert firmware.wait_for(lambda: any(command.v for command in firmware.commands), 60)
 
 
 @pytest.mark.parametrize("ending", ["ctrl-z", "signal", "hang-up", "stop topic", "hold", "limit"])

@@ -96,7 +96,7 @@ def test_the_wheels_turn_between_ticks_at_both_ends_of_a_lease(site):
     firmware, dice = Firmware(site), random.Random(1)
     site.server(Kserve(slow(0.24, lambda: time.sleep(dice.uniform(0, 0.06)) or steady(1.0))).url)
     robot = site.robot(setup=SETUP, limits="", rest=firmware.config)
-    assert wait_for(lambda: time.sleep(1) or min(turns()) >= 3, 60), turns()
+    assert firmware.wait_for(lambda: time.sleep(1) or min(turns()) >= 3, 60), turns()
     check_stop(firmware, robot)
     check_log(firmware, robot)
     firmware.check_envelope()
@@ -130,7 +130,7 @@ def test_a_command_that_is_written_after_a_freeze_moves_nothing(site):
     for count in range(1, 7):
         firmware.reaches(1)
         firmware.down = freeze_before_the_write
-        assert wait_for(lambda: len(held) == count, 20)
+        assert firmware.wait_for(lambda: len(held) == count, 20)
         time.sleep(0.8)
         firmware.reaches(0)
         robot.process.send_signal(signal.SIGCONT)
@@ -148,7 +148,7 @@ def test_a_controller_that_stalls_takes_no_stale_command(site):
     assert says(robot, "the keeper on tty does not answer")
     firmware.process.send_signal(signal.SIGCONT)
     woken = now()
-    assert wait_for(lambda: any(sent.v == 0.8 for _, sent in firmware.taken(woken)), 30)
+    assert firmware.wait_for(lambda: any(sent.v == 0.8 for _, sent in firmware.taken(woken)), 30)
     assert max(sample.at - command.sent for sample, command in firmware.taken()) < 0.03
     assert "pushed" not in robot.said()
 
@@ -230,7 +230,8 @@ def test_after_a_reset_it_ramps_from_rest_and_takes_nothing_from_before(site):
         stale = [frame for frame in kept if fields(frame)[0] == COMMAND][-1]
         firmware.down = lambda frame: [(0, frame), (0, stale)]
         firmware.monitor("system_reset")
-        assert wait_for(lambda: any(one.boot == boot and one.v for one in firmware.samples()), 30)
+        assert firmware.wait_for(
+            lambda: any(one.boot == boot and one.v for one in firmware.samples()), 30)
         assert next(command.v for one, command in firmware.taken()
                     if one.boot == boot and command.v) <= 0.03
     assert says(robot, "was reset") and says(robot, "as from before its reset")
@@ -245,7 +246,7 @@ def test_a_port_is_kept_from_others_and_opened_again_if_it_is_unplugged(site):
     firmware.replugging = True
     assert wait_for(lambda: not firmware.replugging, 10)
     plugged = now()
-    assert wait_for(lambda: any(sent.v for _, sent in firmware.taken(plugged + 0.5)), 30)
+    assert firmware.wait_for(lambda: any(sent.v for _, sent in firmware.taken(plugged + 0.5)), 30)
     assert says(site.robot(setup=SETUP, rest=firmware.config), "another program has the keeper's")
 
 
@@ -335,7 +336,7 @@ def test_an_eased_stop_is_gentle_and_ends_in_time(site):
     firmware, plans = Firmware(site), itertools.count()
     site.server(Kserve(slow(0.05, plan)).url)
     site.robot(setup=SETUP, limits="stop_within_m = 0.15", rest=firmware.config)
-    began = wait_for(ease_began, 50)
+    began = firmware.wait_for(ease_began, 50)
     assert began
     time.sleep(0.5)
     taken = firmware.taken(began)
@@ -363,7 +364,7 @@ def test_no_wheel_speeds_up_for_an_eased_step(site):
     firmware.down = note
     site.server(Kserve(slow(0.3, steady(1.0, 0.5))).url, slots=1)
     site.robot(setup=SETUP, limits="stop_within_m = 0.15", rest=firmware.config)
-    assert wait_for(lambda: time.sleep(0.5) or len(from_behind()) >= 3, 50)
+    assert firmware.wait_for(lambda: time.sleep(0.5) or len(from_behind()) >= 3, 50)
     pairs = [pair for steps in from_behind() for pair in zip(steps, steps[1:])]
     assert pairs and all(step.v <= last.v and step.w <= last.w for last, step in pairs)
     firmware.check_envelope()

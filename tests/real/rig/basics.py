@@ -23,6 +23,10 @@ class NoVerdict(Exception):
     """The set-up failed, so the run says nothing of what it was meant to show."""
 
 
+class HostStalled(NoVerdict):
+    """Bare timers show that the host left no time for what the run waited for."""
+
+
 def need(holds, what):
     if not holds:
         raise NoVerdict(what)

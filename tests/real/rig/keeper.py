@@ -2,6 +2,9 @@
 
 The firmware traces what its wheels get by its own clock, which runs on through any stall of the
 host. So a stall can delay a sample, but cannot make one wrong.
+
+A real chip and its wire wait for no other program. So QEMU and the thread that carries the line run
+at real-time priority, just under the robot's own urgent threads.
 """
 import collections
 import contextlib
@@ -12,11 +15,16 @@ import select
 import socket
 import struct
 import subprocess
+import sys
 import threading
 import tty
 
-from .basics import ROOT, free_port, need, now, run, wait_for
+from .basics import ROOT, HostStalled, free_port, need, now, run, wait_for
+from .stalls import Stalls, run_urgently
 
+PRIORITY = 20
+# In this time a robot that a slow link has halted is free again, and at its top speed.
+CALM_S = 3
 # `at` is no earlier than the truth, on the robot's clock. `taken` numbers a command, or is 0.
 Sample = collections.namedtuple("Sample", "at boot clock taken v w")
 Command = collections.namedtuple("Command", "sent boot number v w runs_out")
@@ -74,8 +82,13 @@ class Firmware:
         else:
             self._plug()
             self.config = '[keeper]\nserial = "tty"\n'
+        self.stalls = Stalls(site)
+        # By default, the line would wait 5 ms for the test's own threads after each system call.
+        sys.setswitchinterval(0.0001)
         threading.Thread(target=self._carry, daemon=True).start()
         need(wait_for(lambda: self.offsets, 30), f"the firmware is silent: {site.said('qemu')}")
+        for thread in os.listdir(f"/proc/{self.process.pid}/task"):
+            run_urgently(PRIORITY, int(thread))
         self.trace, self.unread = open(site.folder / "firmware.trace", "rb", buffering=0), b""
 
     def _plug(self):
@@ -113,6 +126,7 @@ class Firmware:
             self.offsets[boot] = min(self.offsets.get(boot, offset), offset)
 
     def _carry(self):
+        run_urgently(PRIORITY + 1)
         waiting, order, rests = [], itertools.count(), {True: b"", False: b""}
         with contextlib.suppress(OSError):
             while self.process.poll() is None:
@@ -162,8 +176,18 @@ class Firmware:
             plain = [fields(frame) for frame in trace.read().split(b"\0")[1:-1] if frame]
         return TRACED.unpack(plain[-1])[3] / 1e6 if plain and len(plain[-1]) == TRACED.size else -1
 
+    def wait_for(self, motion, seconds):
+        """A robot rightly stands while stalls keep its keeper from answering. So a wait for motion
+        proves nothing if the host was never calm."""
+        began = now()
+        if result := wait_for(motion, seconds):
+            return result
+        if (calm := self.stalls.longest_calm(began, now())) < min(CALM_S, seconds):
+            raise HostStalled(f"in {seconds} s, the host never ran for over {calm:.1f} s on end")
+        return result
+
     def reaches(self, speed, seconds=30):
-        need(wait_for(lambda: abs(self.speed() - speed) < 1e-5, seconds),
+        need(self.wait_for(lambda: abs(self.speed() - speed) < 1e-5, seconds),
              f"the wheels did not reach {speed}: {len(self.commands)} commands were sent")
 
     def last_moved(self, start):

@@ -15,6 +15,12 @@ def now():
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+def run_urgently(priority, thread=0):
+    """Gives a thread real-time priority, where this user may."""
+    with contextlib.suppress(PermissionError, ProcessLookupError):
+        os.sched_setscheduler(thread, os.SCHED_FIFO, os.sched_param(priority))
+
+
 class Stalls:
     def __init__(self, site, priority=41):
         """At a real-time priority of 0 the timers wait with ordinary programs, so a busy host
@@ -23,16 +29,25 @@ class Stalls:
         for core in os.sched_getaffinity(0):
             site.spawn("timer", sys.executable, "-I", __file__, core, self.file, priority)
 
-    def any(self, start, end):
+    def _spans(self, start, end):
         spans = (map(float, line.split()) for line in self.file.read_text().splitlines())
-        return any(began <= end and ended >= start for began, ended in spans)
+        return sorted((began, ended) for began, ended in spans if began <= end and ended >= start)
+
+    def any(self, start, end):
+        return bool(self._spans(start, end))
+
+    def longest_calm(self, start, end):
+        """The most seconds on end in which no core was held up."""
+        longest = 0
+        for began, ended in [*self._spans(start, end), (end, end)]:
+            longest, start = max(longest, began - start), max(start, ended)
+        return longest
 
 
 if __name__ == "__main__":
     os.sched_setaffinity(0, {int(sys.argv[1])})
     if priority := int(sys.argv[3]):
-        with contextlib.suppress(PermissionError):
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+        run_urgently(priority)
     with open(sys.argv[2], "a", buffering=1) as file:
         last = now()
         while True:
