@@ -117,6 +117,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Documented exit statuses of 2 were something else](exit-statuses.md) | fixed |
 | [Installed without packages, the Python module was not found](python-module-not-found-after-install.md) | fixed |
 | [The documents disagreed with the product, and with each other](mistakes-in-the-documents.md) | fixed |
+| [The keeper's tests failed on a busy host](emulated-keeper-waits-for-the-host.md) | fixed |
 | [postinst could fail on a masked unit](postinst-fails-on-masked-unit.md) | fixed |
 
 ## Cameras
