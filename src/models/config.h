@@ -107,7 +107,8 @@ struct Output {
   float linear_scale = 1;
   float angular_scale = 1;
   float tolerance = wire::kUsualTolerance;
-  std::string done;                // Empty: "done", if the reply has such a number.
+  std::string done;                // Empty: "done", if the reply has that output.
+  bool ignore_done = false;        // Then not even that.
   std::vector<std::string> named;  // Other single numbers for the robot's software.
 };
 

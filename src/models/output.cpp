@@ -1,9 +1,12 @@
 #include "models/output.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "base/try.h"
 #include "guard/limits.h"
 #include "models/identity.h"
+#include "wire/done.h"
 
 namespace leash::models {
 namespace {
@@ -19,6 +22,8 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
         quote_name(tensor.name));
   }
   const Shape& shape = tensor.shape;
+  // An empty list of steps shows no columns.
+  if (shape == Shape{0} || shape == Shape{1, 0}) return {};
   if (shape.size() < 2 ||
       std::any_of(shape.begin(), shape.end() - 2, [](std::size_t size) { return size != 1; })) {
     return fail("{} must be [steps, columns] for each frame", describe(tensor));
@@ -54,6 +59,19 @@ Result<double> single_number(const Tensor& tensor) {
   return numbers->front();
 }
 
+// None if the row has no `done`, and the config names none.
+Result<std::optional<double>> read_done(const Output& wanted, const Tensors& outputs,
+                                        const auto& own_part) {
+  const Result<const Tensor*> all =
+      find_tensor(outputs, wanted.done.empty() ? "done" : wanted.done);
+  if (wanted.done.empty() && (wanted.ignore_done || !all)) return std::nullopt;
+  const Tensor own = TRY(all.and_then(own_part));
+  if (wanted.done.empty() && own.is_absent) return std::nullopt;
+  const double done = TRY(single_number(own));
+  if (std::isnan(done)) return fail("{} is NaN", quote_name(own.name));
+  return done;
+}
+
 }  // namespace
 
 Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row,
@@ -62,7 +80,7 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   const Output& wanted = config.output;
   // A reply to one row may leave out the first dimension.
   const auto own_part = [&](const Tensor* tensor) -> Result<Tensor> {
-    return rows == 1 ? *tensor : row_of(*tensor, row, rows);
+    return rows == 1 && tensor->uneven_rows.empty() ? *tensor : row_of(*tensor, row, rows);
   };
   const Result<const Tensor*> tensor = find_tensor(*reply.outputs, wanted.name);
   if (!tensor) {
@@ -85,32 +103,33 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   if (wanted.tolerance != wire::kUsualTolerance) output.set_tolerance(wanted.tolerance);
   output.mutable_values()->Add(values->begin(), values->end());
   *output.mutable_version() = *version;
-  const auto add = [&](const std::string& name, const std::string& source) {
-    return find_tensor(*reply.outputs, source)
-        .and_then(own_part)
-        .and_then(single_number)
-        .map([&](double value) {
-          wire::NamedValue& named = *output.add_named();
-          named.set_name(name);
-          named.set_value(value);
-        });
+  const auto add = [&](const std::string& name, double value) {
+    wire::NamedValue& named = *output.add_named();
+    named.set_name(name);
+    named.set_value(value);
   };
-  const Result<> done = add("done", wanted.done.empty() ? "done" : wanted.done);
+  const Result<std::optional<double>> done = read_done(wanted, *reply.outputs, own_part);
+  if (done && *done) add("done", **done);
   if (values->empty()) {
     // A model that gave up has nothing else to say. One that has arrived needs no steps.
-    if (!done || !(output.named(0).value() >= 0.5)) {
+    if (!wire::says_done(output.named())) {
       output.clear_named();
       return output;
     }
     output.mutable_values()->Resize(2 * guard::kMaxPlanSteps, 0);
   }
-  if (!done && !wanted.done.empty()) {
-    return fail("in the reply {}: mend model.output.done", done.error().message);
+  // The plan could take the robot through its goal.
+  if (!done) {
+    return fail("in the reply {}: {}", done.error().message,
+                wanted.done.empty() ? "mend the model, or if that output should end no task, set "
+                                      "model.output.ignore_done = true"
+                                    : "mend model.output.done");
   }
   for (const std::string& name : wanted.named) {
-    if (const Result<> added = add(name, name); !added) {
-      return fail("in the reply {}: mend model.output.named", added.error().message);
-    }
+    const Result<double> value =
+        find_tensor(*reply.outputs, name).and_then(own_part).and_then(single_number);
+    if (!value) return fail("in the reply {}: mend model.output.named", value.error().message);
+    add(name, *value);
   }
   return output;
 }

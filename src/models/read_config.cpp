@@ -203,6 +203,7 @@ Output read_output(config::Table table) {
   Output output;
   output.name = read_name(table, "name", output.name);
   output.done = read_name(table, "done", "");
+  output.ignore_done = table.boolean("ignore_done", false);
   output.named = table.texts("named");
   std::erase(output.named, "done");
   const auto is_too_long = [](const std::string& name) {

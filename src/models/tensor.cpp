@@ -177,6 +177,7 @@ Tensors stack(std::span<const Tensors* const> rows) {
 }
 
 Result<Tensor> row_of(const Tensor& tensor, std::size_t row, std::size_t rows) {
+  if (tensor.uneven_rows.size() == rows) return tensor.uneven_rows[row];
   if (tensor.shape.empty() || tensor.shape.front() != rows) {
     return fail("{} must start with a dimension of {}, one for each frame of the call",
                 describe(tensor), rows);

@@ -42,6 +42,9 @@ struct Tensor {
   Shape shape;
   std::string numbers;               // Row-major and little-endian.
   std::vector<std::string> strings;  // The elements of a kBlob or kText.
+  // Of a list whose elements differ in type or shape, which is otherwise an empty kBlob.
+  std::vector<Tensor> uneven_rows;
+  bool is_absent = false;  // Such an element was nil.
 
   [[nodiscard]] bool holds_strings() const { return type == Type::kBlob || type == Type::kText; }
   friend bool operator==(const Tensor&, const Tensor&) = default;
@@ -76,7 +79,7 @@ std::vector<std::string> texts_of(const Tensor& tensor);
 
 // Gives each tensor a first dimension, along which the rows lie. They must have the same shapes.
 Tensors stack(std::span<const Tensors* const> rows);
-// Fails unless the first dimension is `rows`, and the data fills the shape.
+// Fails unless the tensor has `rows` rows, and the data fills the shape.
 Result<Tensor> row_of(const Tensor& tensor, std::size_t row, std::size_t rows);
 
 // On failure the error lists the names that there are.

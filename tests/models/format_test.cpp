@@ -234,6 +234,18 @@ TEST(Output, CarriesDoneAndTheNamedValuesOfItsOwnRow) {
   EXPECT_THAT(named_in("output.named = ['gone']", {}), HasSubstr("mend model.output.named"));
 }
 
+TEST(Output, ReadsEachRowsDoneAsItWouldAlone) {
+  const auto last_row = [](const std::string& second) {
+    const std::string first = "\x92\xc2";  // A list of two, of which False comes first.
+    return named_in("", openpi::unpack("\x81\xa4"s + "done" + first + second).value(), 2);
+  };
+  EXPECT_EQ(last_row("\x91\x01"), "done=1 ") << "[1]";
+  EXPECT_EQ(last_row("\xc0"), "") << "None";
+  EXPECT_THAT(last_row("\x92\x01\x01"), HasSubstr("one number for each frame"));
+  EXPECT_THAT(last_row("\xa3yes"), HasSubstr("model.output.ignore_done"));
+  EXPECT_THAT(last_row("\xca\x7f\xc0\x01\x01"), HasSubstr("NaN"));
+}
+
 TEST(Output, TakesDoneAsPythonOrJsonWritesIt) {
   for (const std::string& value : {"\xc3"s, "\x01"s, "\x91\xc3"s}) {
     EXPECT_EQ(named_in("", openpi::unpack("\x81\xa4"

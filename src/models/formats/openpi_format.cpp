@@ -144,6 +144,7 @@ std::optional<Tensor> read_value(const msgpack::object& value);
 
 // Its elements must all be of one type and shape.
 std::optional<Tensor> read_list(std::span<const msgpack::object> elements) {
+  if (elements.empty()) return Tensor{.type = Type::kFloat64, .shape = {0}};
   std::optional<Tensor> list;
   for (const msgpack::object& element : elements) {
     std::optional<Tensor> next = read_value(element);
@@ -198,6 +199,19 @@ std::optional<Tensor> read_value(const msgpack::object& value) {
   }
 }
 
+Tensor read_uneven(const std::string& name, const msgpack::object& value) {
+  constexpr std::size_t kMaxRows = 64;
+  Tensor unreadable{.name = name, .type = Type::kBlob, .shape = {0}};
+  if (value.type != msgpack::type::ARRAY || value.via.array.size > kMaxRows) return unreadable;
+  Tensor list = unreadable;
+  for (const msgpack::object& element : std::span(value.via.array.ptr, value.via.array.size)) {
+    Tensor& row = list.uneven_rows.emplace_back(read_value(element).value_or(unreadable));
+    row.name = name;
+    row.is_absent = element.is_nil();
+  }
+  return list;
+}
+
 void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors) {
   constexpr std::size_t kMaxNameBytes = 1024;
   for (const auto& [key, value] : entries) {
@@ -208,7 +222,7 @@ void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors
     } else if (value.type == msgpack::type::MAP && !is_array(entries_of(value))) {
       read_branch(entries_of(value), prefix + std::string(key) + kNesting, tensors);
     } else if (value.type != msgpack::type::NIL) {
-      tensors.push_back({.name = prefix + std::string(key), .type = Type::kBlob, .shape = {0}});
+      tensors.push_back(read_uneven(prefix + std::string(key), value));
     }
   }
 }

@@ -19,6 +19,7 @@ std::string pack(const Tensors& outer, const std::string& prefix, const Tensors&
 
 // Takes arrays of a supported type, strings, numbers, and lists of either, also from nested maps.
 // Any other value but nil gives an empty kBlob, so that it is not taken for absent.
+// If that value is a short list, its elements are read one by one too, as the rows of a batch.
 // A message that is one bare array gives a tensor named `bare_name`. A list of two maps gives
 // the tensors of both.
 Result<Tensors> unpack(std::string_view message, std::string_view bare_name = "");

@@ -33,13 +33,6 @@ std::string summarise(const wire::ModelOutput& output) {
                      output.version().reported() ? "reported by the model" : "named in the config");
 }
 
-std::string note_if_done_is_unread(const Caller::WarmUp& warm) {
-  const auto& named = warm.output.named();
-  const bool is_read = std::ranges::count(named, "done", &wire::NamedValue::name) > 0;
-  if (is_read || !find_tensor(warm.outputs, "done")) return "";
-  return "note     \"done\" is not one number for each frame, so it ends no task\n";
-}
-
 std::string list_named(const wire::ModelOutput& output) {
   std::string lines;
   for (const wire::NamedValue& named : output.named()) {
@@ -138,11 +131,11 @@ It answers the same call in JSON: set model.tensors = "json")",
   return could_drive(config, warm->output)
       .and_then([&] { return check_batch(config, caller); })
       .map([&](const std::string& batch) {
-        return fmt::format(
-            "{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
-            list("output", warm->outputs), summarise(warm->output), list_named(warm->output),
-            tell_echoes(config, caller) + tell_load(warm->output.version()), batch,
-            to_seconds(took) * 1000, notes_on(warm->output) + note_if_done_is_unread(*warm));
+        return fmt::format("{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
+                           list("output", warm->outputs), summarise(warm->output),
+                           list_named(warm->output),
+                           tell_echoes(config, caller) + tell_load(warm->output.version()), batch,
+                           to_seconds(took) * 1000, notes_on(warm->output));
       });
 }
 

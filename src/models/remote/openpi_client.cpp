@@ -168,9 +168,8 @@ class OpenpiClient final : public Client {
   // only if a connection that is opened after the reply has the same. If not, the call is made
   // again.
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
-    const std::string request = openpi::pack(inputs);
     for (int tries = 1;; ++tries) {
-      Reply reply = TRY(call(request, timeout));
+      Reply reply = TRY(call(inputs, timeout));
       if (!reply.outputs) return reply;
       needs_metadata_ =
           !reply.names_version && !version_.empty() && config_.cannot_name.has(Unnamed::kVersion);
@@ -217,6 +216,7 @@ class OpenpiClient final : public Client {
     std::unique_ptr<Websocket> websocket;
     std::string version;
     Replica replica;
+    bool asks_layout = false;
   };
 
   // Nothing else would show why the answers are late.
@@ -231,17 +231,25 @@ class OpenpiClient final : public Client {
         handshake / 1ms);
   }
 
-  Result<Reply> call(const std::string& request, Duration timeout) {
+  // A model whose metadata asks for it is told which inputs have a first dimension for the rows.
+  [[nodiscard]] std::string pack(const Tensors& inputs) const {
+    if (!asks_layout_) return openpi::pack(inputs);
+    const char* which = config_.max_batch > 1 ? "all" : config_.batch ? "arrays" : "none";
+    return openpi::pack({{"request_rows", Type::kText, {1}, {}, {which}}}, "", inputs,
+                        openpi::Arrays::kOpenpi);
+  }
+
+  Result<Reply> call(const Tensors& inputs, Duration timeout) {
     TRY(probe());
     const bool is_last = std::exchange(opens_ahead_, false);
     if (is_last && !needs_metadata_ && !ahead_.valid()) {
       ahead_ = std::async(std::launch::async, [this] { return open(); });
     }
-    Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
+    Result<Websocket::Message> answer = websocket_->exchange(pack(inputs), timeout);
     // The request crossed the model's closing of an idle connection.
     if (!answer && websocket_->was_closed_normally()) {
       TRY(connect());
-      answer = websocket_->exchange(request, timeout);
+      answer = websocket_->exchange(pack(inputs), timeout);
     }
     is_used_ = true;
     if (!answer && websocket_->was_closed_on_error()) {
@@ -266,7 +274,8 @@ class OpenpiClient final : public Client {
           "model that keeps none, and give it past frames with model.image.frames");
     }
     std::string version = TRY(label_in(*metadata, "model_version"));
-    return Opened{std::move(websocket), std::move(version), replica_in(*metadata)};
+    return Opened{std::move(websocket), std::move(version), replica_in(*metadata),
+                  text_in(*metadata, "needs_request_rows") == "1"};
   }
 
   Result<> connect() {
@@ -290,6 +299,7 @@ class OpenpiClient final : public Client {
     websocket_ = std::move(next->websocket);
     version_ = std::move(next->version);
     replica_ = std::move(next->replica);
+    asks_layout_ = next->asks_layout;
     is_spent_ = is_used_ = false;
     return {};
   }
@@ -322,6 +332,7 @@ class OpenpiClient final : public Client {
   bool is_spent_ = true;  // No call may use it.
   std::string version_;   // In its metadata. Behind a balancer, the next may have another.
   Replica replica_;
+  bool asks_layout_ = false;
   bool is_used_ = false;
   bool needs_metadata_ = false;  // The last reply named no version of its own.
   int balanced_for_ = 0;

@@ -116,6 +116,7 @@ class ServedModel:
             with contextlib.suppress(ConnectionClosed):
                 await connection.send(msgpack.packb({"model_version": self._load.version,
                                                      "calls_at_once": self._width,
+                                                     "needs_request_rows": True,
                                                      "replica_id": replica}))
                 async for request in connection:
                     calls.put(call := _Call(request, Future()))
@@ -144,16 +145,19 @@ class ServedModel:
 
     def _answer(self, request: bytes, replica: str) -> dict[str, Any]:
         inputs = msgpack.unpackb(request, object_hook=_unpack_array)
-        # A batch has an id for each row.
         ids = inputs.pop("request_id", None)
+        # The inputs with a first dimension for the rows: "all", "arrays" or "none". Where a caller
+        # does not say, a batch has an id for each row.
+        with_rows = inputs.pop("request_rows", "all" if isinstance(ids, list) else "none")
         with self._holding_load() as load:
-            if isinstance(ids, list) == self._batched:
+            if (with_rows == "all") == self._batched:
                 outputs = _outputs(load.infer(inputs))
             elif self._batched:
-                outputs = _outputs(load.infer(_each_input(inputs, _as_batch)))
+                batch = _each_input(inputs, lambda value: _as_batch(value, with_rows))
+                outputs = _outputs(load.infer(batch))
             else:
                 rows = [_outputs(load.infer(_each_input(inputs, lambda x: x[row])))
-                        for row in range(len(ids))]
+                        for row in range(_count_rows(inputs or ids))]
                 # A model may give "done" only when it is.
                 outputs = {name: [row.get(name, False if name == "done" else None) for row in rows]
                            for name in set().union(*rows)}
@@ -265,8 +269,14 @@ def _each_input(inputs: dict[str, Any], change: Callable[[Any], Any]) -> dict[st
             for name, value in inputs.items()}
 
 
-def _as_batch(value: Any) -> Any:
-    return value[np.newaxis] if isinstance(value, np.ndarray) else [value]
+def _count_rows(value: Any) -> int:
+    return _count_rows(next(iter(value.values()))) if isinstance(value, dict) else len(value)
+
+
+def _as_batch(value: Any, with_rows: str) -> Any:
+    if not isinstance(value, np.ndarray):
+        return [value]
+    return value if with_rows == "arrays" else value[np.newaxis]
 
 
 def _outputs(result: Any) -> dict[str, Any]:

@@ -56,6 +56,7 @@ Answer answer_in(const RowOutput& output) {
     const bool is_angular = turns && answer.plan.size() % 2 == 1;
     answer.plan.push_back(value * (is_angular ? output->angular_scale() : output->linear_scale()));
   }
+  answer.named["done"] = 0;  // A model may give it only when it is.
   for (const wire::NamedValue& named : output->named()) {
     if (std::isfinite(named.value())) answer.named[named.name()] = named.value();
   }
