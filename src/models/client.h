@@ -24,6 +24,7 @@ struct Reply {
   Duration held{};             // Since the model gave it.
   bool names_version = false;  // Otherwise `version` is from the connection's metadata.
   bool names_request = false;
+  std::string model;  // As a KServe reply names it.
 
   [[nodiscard]] bool blames_inputs() const {
     return failure == server::Failure::kError || failure == server::Failure::kRejected;

@@ -20,7 +20,12 @@ bool is_only_a_count(std::string_view version) {
 
 Result<wire::ModelVersion> version_of(const Config& config, const Reply& reply) {
   wire::ModelVersion version;
-  if (reply.version.empty()) {
+  const std::string& own = reply.version.empty() ? config.version : reply.version;
+  // A gateway has sent the call to another model, for which the config's names do not hold.
+  const bool is_another = !reply.model.empty() && reply.model != config.url.model;
+  if (is_another && !own.empty() && is_only_a_count(reply.version)) {
+    version.set_name(reply.model + "/" + own);
+  } else if (reply.version.empty()) {
     version.set_name(config.version);
   } else if (const std::string& name = config.version.empty() ? config.url.model : config.version;
              is_only_a_count(reply.version) && !name.empty() && name != reply.version) {

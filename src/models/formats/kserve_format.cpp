@@ -208,6 +208,11 @@ Result<Message> unpack(Direction direction, std::string_view body,
   return fail("the body is not KServe v2: {}", error.what());
 }
 
+bool is_ensemble(std::string_view metadata) {
+  const Result<Json> json = parse_object(metadata);
+  return json && json->value("platform", Json()) == "ensemble";
+}
+
 Result<std::string> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
   const Result<Json> json = parse_object(metadata);
   if (!json) return tl::unexpected(json.error());

@@ -39,6 +39,9 @@ std::string pack_json(const Message& request);
 // `json_bytes` is the value of kJsonBytesHeader, or empty.
 Result<Message> unpack(Direction direction, std::string_view body, std::string_view json_bytes);
 
+// By its metadata, the model is one of Triton's that only joins others.
+bool is_ensemble(std::string_view metadata);
+
 // Gives a line for each input in a model's metadata that `inputs` lack. The metadata does not mark
 // optional ones, so that is no error by itself. Fails with each difference if there is any other.
 Result<std::string> compare_inputs(std::string_view metadata, const Tensors& inputs);

@@ -3,8 +3,10 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/try.h"
 #include "models/client.h"
 #include "models/formats/kserve_format.h"
+#include "models/identity.h"
 
 namespace leash::models {
 namespace {
@@ -87,9 +89,7 @@ class KserveClient final : public Client {
                "nothing on the way may mix up replies",
                excerpt(reply->id))};
     }
-    return Reply{.outputs = std::move(reply->tensors),
-                 .version = reply->model_version,
-                 .names_version = !reply->model_version.empty()};
+    return with_version(std::move(*reply));
   }
 
   Result<> probe() override {
@@ -105,6 +105,34 @@ class KserveClient final : public Client {
   }
 
  private:
+  // An ensemble keeps its own version while the models in it load new weights.
+  Result<Reply> with_version(kserve::Message message) {
+    Reply reply{.outputs = std::move(message.tensors),
+                .version = message.model_version,
+                .names_version = !message.model_version.empty(),
+                .model = std::move(message.model_name)};
+    if (!TRY(is_ensemble())) return reply;
+    const Result<std::string> inner = label_in(*reply.outputs, "model_version");
+    if (!inner) return Reply{tl::unexpected(inner.error())};
+    reply.names_version = !inner->empty();
+    if (reply.names_version) reply.version = *inner;
+    if (reply.names_version || config_.cannot_name.has(Unnamed::kVersion)) return reply;
+    return Reply{
+        fail("the model is an ensemble, whose version stays the same when a model in it loads new "
+             "weights. Give it an output \"model_version\" that names those weights, or add "
+             "\"version\" to model.cannot_name")};
+  }
+
+  // Asks until the model has had the time to answer. A gateway may serve no metadata.
+  Result<bool> is_ensemble() {
+    if (is_ensemble_) return *is_ensemble_;
+    Request request(http::verb::get, config_.url.path, 11);
+    const Response response = TRY(exchange(request, config_.timeout));
+    if (failure_in(response) != server::Failure::kBusy)
+      is_ensemble_ = kserve::is_ensemble(response.body());
+    return is_ensemble_.value_or(false);
+  }
+
   Result<std::string> get(const std::string& path, http::status also_well = http::status::ok) {
     Request request(http::verb::get, config_.url.path + path, 11);
     Result<Response> response = exchange(request, config_.timeout);
@@ -148,6 +176,7 @@ class KserveClient final : public Client {
   std::stop_token stop_;
   Route route_;
   std::optional<Socket> socket_;
+  std::optional<bool> is_ensemble_;
 };
 
 }  // namespace

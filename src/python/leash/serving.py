@@ -80,6 +80,7 @@ class ServedModel:
         self._batched, self._width = batched, width
         self._load = _draw_load(infer, version)
         self._finished = self._load  # The last whose loading() ended well.
+        self._sound = self._load  # The last that also had its block to itself.
         # These have no lock, since a signal's handler could find its own thread holding it. A call
         # and a load each enter their own, and only then look at the other.
         self._running: set[int] = set()  # The threads that are in a call.
@@ -91,7 +92,8 @@ class ServedModel:
 
         Later replies name `version` and a new load, and come from `infer` if it is given. If the
         block raises, or another block runs inside it, as a second signal's may, nobody knows what
-        the weights are. Calls then fail until another block ends.
+        the weights are. Calls then fail until another block ends, which keeps the failed block's
+        `infer` only if it tries the same new version again.
         """
         me = threading.get_ident()
         self._loaders.append(place := (me, object()))
@@ -99,9 +101,13 @@ class ServedModel:
             # `infer` itself may be loading, or a signal's handler that has interrupted it.
             self._running.discard(me)
             _wait_until(lambda: self._loaders[0][0] == me and not self._running)
-            self._load = load = _draw_load(self._load.infer if infer is None else infer, version)
+            last = self._load if self._sound.version != version == self._load.version else None
+            infer = (last or self._sound).infer if infer is None else infer
+            self._load = load = _draw_load(infer, version)
             yield
             self._finished = load
+            if self._load is load and self._loaders[0] is place:
+                self._sound = load
         finally:
             self._loaders.remove(place)
 

@@ -103,7 +103,6 @@ Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
 
 void Pilot::set_instruction(Instant now, std::string text, std::string goal_image) {
   drop_candidate(now, Refusal::kOtherInstruction);
-  commitment_.forget();
   begin_instruction(now, std::move(text), std::move(goal_image), 0);
 }
 
@@ -116,6 +115,7 @@ void Pilot::chain_instruction(Instant now, std::string text, std::string goal_im
 void Pilot::begin_instruction(Instant now, std::string text, std::string goal_image,
                               std::uint32_t chained) {
   gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_}, chained);
+  commitment_.forget();
   ++changes_;
   instruction_text_ = std::move(text);
   goal_image_ = std::move(goal_image);
@@ -334,7 +334,10 @@ bool Pilot::settle_candidate(Instant now, const guard::Report& report) {
   });
   if (!candidate_ || !candidate_->first_tick || candidate_->first_tick > report.tick) return false;
   if (starts(report, candidate_->frame())) {
-    commitment_.on_start(now, candidate_->plan, candidate_->captured);
+    // A plan of the task before a chained one may still drive, but is not this task's to continue.
+    if (InstructionId{candidate_->plan.frame().instruction()} == instruction()) {
+      commitment_.on_start(now, candidate_->plan, candidate_->captured);
+    }
     tally_.versions.on_plan(tally_.ticks, candidate_->plan.model_version().name());
     candidate_.reset();
   } else {

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from rig import NUMBERED, SMALL, Kserve, Openpi, now, slow, steady, wait_for
+from rig.models import Handler
 
 
 def check(site, url, model=SMALL):
@@ -175,6 +176,38 @@ def test_a_model_with_no_load_batches_only_on_the_word(site):
     robot = site.robot().drives()
     assert robot.exit() == 0
     assert "with no load named" in site.leash("log", "show", robot.log).stdout
+
+
+@pytest.mark.parametrize("keys", ["", 'version = "nav"'])
+def test_a_reply_of_another_model_is_logged_under_that_models_name(site, keys):
+    class Gateway(Handler):
+        def reply(self, status, message):
+            super().reply(status, message | {"model_name": "nav-next"})
+
+    model = Kserve(slow(0.03, steady(0.5)))
+    model.http.RequestHandlerClass = Gateway
+    site.server(model.url, SMALL + keys)
+    robot = site.robot().drives()
+    assert robot.exit() == 0
+    assert {row["model_version"] for row in robot.logged()} == {"nav-next/1"}
+
+
+def test_an_ensembles_own_version_names_no_weights(site):
+    class Ensemble(Handler):
+        def do_GET(self):
+            self.reply(200, {"name": "nav", "platform": "ensemble"})
+
+    outputs = {"actions": steady(0.5)}
+    model = Kserve(lambda _: outputs)
+    model.http.RequestHandlerClass = Ensemble
+    status, words = check(site, model.url)
+    assert status == 2 and "ensemble" in words
+    assert says(site, site.server(model.url), "ensemble")
+    status, words = check(site, model.url, SMALL + 'cannot_name = ["version"]')
+    assert status == 0 and "its replies name no version" in words
+    outputs["model_version"] = "net-2"
+    status, words = check(site, model.url)
+    assert status == 0 and '"net-2", reported' in words
 
 
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):

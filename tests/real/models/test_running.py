@@ -84,6 +84,22 @@ def test_a_model_that_joins_a_driving_fleet_is_told_its_steps_delay_and_limits(s
     assert is_told(lambda inputs: inputs["prompt"] == "anew")["count"][0] == 0
 
 
+def test_a_queued_task_continues_no_plan_of_the_last_one(site):
+    turns = []
+
+    def policy(inputs):
+        time.sleep(0.15)  # So plans of the last task still arrive.
+        right = inputs["prompt"][0] == b"right"
+        turns.extend([inputs["committed"][0, 1]] * right)
+        return {"actions": steady(0.5, -0.3 if right else 0.3)}
+
+    site.server(Kserve(policy).url, RUNNING, slots=4)
+    robot = site.robot("left").drives()
+    robot.do("robot.queue_task('right'); robot.finish_task(robot.tasks()[0].id)")
+    assert wait_for(lambda: turns and turns[-1] < 0, 30)
+    assert max(turns) == 0
+
+
 def test_they_reach_each_row_of_a_served_policy_also_as_bfloat16(site):
     port = free_port()
     site.spawn("policy", sys.executable, "-uc", f"""

@@ -220,6 +220,53 @@ leash.serve(infer, version="a", port=PORT)""")
         assert repr(reply.get("done")) == repr([bool(prompt) for prompt in prompts])
 
 
+@pytest.mark.parametrize("there", [
+    '{"actions": steady(0), "done": True}', '{"actions": np.zeros((0, 2)), "done": np.ones(1)}',
+    '{"actions": [], "done": True}'])
+def test_rows_that_have_arrived_share_a_batch_with_others(site, there):
+    model = serve(site, f"""
+def infer(inputs):
+    x = inputs["observation/state"][0]
+    return {there} if x > 0.2 else steady(0.4 - x)
+leash.serve(infer, version="a", port=PORT)""")
+    keys = SMALL + "max_batch = 6"
+    done = site.leash("server", site.server_config("gpu", model.url, keys), "--check")
+    assert "own answer, in calls of 2 to 6" in done.stdout, done.stdout + done.stderr
+    site.server(model.url, keys)
+    robot = site.robot()
+    assert wait_for(lambda: robot.events("end"), 30) and robot.metres() > 0.15
+
+
+@pytest.mark.parametrize("batched, keys, shape", [
+    (True, "batch = true", "(1, 5)"), (False, "batch = true", "(1, 5)"),
+    *((batched, 'max_batch = 3\necho.name = ""\ncannot_name = ["request"]', shape)
+      for batched, shape in [(True, '(len(inputs["prompt"]), 5)'), (False, "(5,)")])])
+def test_a_policy_gets_at_most_one_dimension_for_the_rows(site, batched, keys, shape):
+    model = serve(site, f"""
+def infer(inputs):
+    assert set(inputs) == {{"observation/image", "observation/state", "prompt"}}
+    assert isinstance(inputs["prompt"], list) == {batched}
+    assert inputs["observation/state"].shape == {shape}
+    return [steady(0.5)] * len(inputs["prompt"]) if {batched} else steady(0.5)
+leash.serve(infer, version="a", port=PORT, batched={batched})""")
+    done = site.leash("server", site.server_config("gpu", model.url, SMALL + keys), "--check")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("version, speed", [("old", 1), ("new", 2)])
+def test_the_function_of_a_failed_load_answers_under_no_other_version(site, version, speed):
+    model = serve(site, f"""
+import contextlib
+model = leash.ServedModel(lambda _: steady(1), version="old")
+with contextlib.suppress(OSError), model.loading("new", lambda _: steady(2)):
+    raise OSError
+with model.loading("{version}"):
+    pass
+model.serve(port=PORT)""")
+    reply, = ask(model.url, {})
+    assert (reply["model_version"], reply["actions"][0, 0]) == (version, speed)
+
+
 def test_an_error_costs_only_its_own_call_and_an_interrupt_ends_it(site):
     model = serve(site, """
 def infer(inputs):
