@@ -229,7 +229,8 @@ TEST(Output, CarriesDoneAndTheNamedValuesOfItsOwnRow) {
   EXPECT_EQ(named_in("", {done, shelf}, 2), "done=1 ");
   EXPECT_EQ(named_in("output.named = ['shelf']", {done, shelf}, 2), "done=1 shelf=-7 ");
   EXPECT_EQ(named_in("output.done = 'shelf'", {done, shelf}, 2), "done=-7 ");
-  EXPECT_EQ(named_in("", {done}), "") << "one for each step is not Leash's to read";
+  EXPECT_THAT(named_in("", {done}), HasSubstr("one number for each frame"));
+  EXPECT_EQ(named_in("output.ignore_done = true", {done}), "");
   EXPECT_THAT(named_in("output.done = 'done'", {done}), HasSubstr("one number for each frame"));
   EXPECT_THAT(named_in("output.named = ['gone']", {}), HasSubstr("mend model.output.named"));
 }
