@@ -68,6 +68,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A fleet stood for two seconds when its batch size fell](smaller-batch-sheds-frames.md) | fixed |
 | [A model caught mixing rows was retried until it passed](batch-proof-retries-until-lucky.md) | fixed |
 | [A model with few plans lost half its batches, and its shifted rows could pass](shifted-rows-pass-known-row.md) | fixed |
+| [A policy that gave `done` only at its goal failed the proof of batches](done-only-at-goal-fails-proof.md) | fixed |
 | [A pool of one slot spent 5% of its metres on proving batches that it never used](useless-batches-are-proved.md) | fixed |
 | [A reload under the same version mixed rows unseen](known-15-reload-same-version.md) | fixed |
 | [A rounded state passed for an echo, and then failed every call](rounded-state-taken-for-echo.md) | fixed |
@@ -343,6 +344,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
 | [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
 | [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
+| [A queued task was told to continue the last task's plan](queued-task-gets-old-committed-plan.md) | fixed |
 | [A rate limit took the server out of the pool, and its retries kept it out](gateway-limit-drops-slots.md) | fixed |
 | [A serial openpi model with two slots drove a quarter as far](handshake-hides-serial-model.md) | fixed |
 | [A server called its frozen model ready again](hung-model-rejoins.md) | fixed |
@@ -353,25 +355,32 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
 | [A waypoint plan's first turn never drove](waypoints-turn-skipped.md) | fixed |
+| [After a failed reload, the new function answered under the old version](failed-reload-keeps-new-function.md) | fixed |
 | [After a reload under the same version, two middle rows could trade plans for a minute](middle-rows-traded.md) | fixed |
 | [An uncalled server kept a false version for ever](hot-reload-version-stale.md) | fixed |
 | [An unreadable KServe version drove, and was logged as JSON](kserve-version-misread.md) | fixed |
+| [Another KServe model's reply was logged under the URL's name](other-models-reply-logged-under-urls-name.md) | fixed |
 | [Behind a proxy that queued a second connection, a model with no echo drove nobody](queued-connection-stalls-server.md) | fixed |
 | [Each TLS connection to a model read all the system's authorities](tls-reloads-authorities.md) | fixed |
+| [In a batch, `done` was lost, and robots drove through their goals](served-batch-loses-done.md) | fixed |
 | [Millimetres of noise in waypoints swung a standing robot about](waypoints-noise-spins.md) | fixed |
 | [New weights drove under the version in an old connection's metadata](metadata-version-stale.md) | fixed |
+| [New weights inside a Triton ensemble passed a pin](triton-ensemble-hides-new-weights.md) | fixed |
 | [Noise moved a robot whose waypoints said "wait, and then go"](waypoints-wait-then-go-moves.md) | fixed |
 | [On a busy server, each frame waited for its connection](handshake-before-every-call.md) | fixed |
 | [One message too many gave each robot the previous request's answer](stray-message-shifts-answers.md) | fixed |
 | [One passing error in a warm-up turned the echo off](echo-lost-after-warm-up-error.md) | fixed |
 | [One short pause of a model cost its server all slots but one](model-pause-shrinks-server.md) | fixed |
+| [Plans of two lengths failed their whole batch](served-rows-of-two-lengths-fail.md) | fixed |
 | [Reloads from a signal's handler](reloads-from-signals.md) | fixed |
 | [Some reported versions were logged as another](version-misread.md) | fixed |
 | [Sound models and robots were blamed or turned away](false-words-about-models.md) | fixed |
 | [Under a speed limit, a model was told steps that the robot did not drive](committed-steps-ignore-speed-limit.md) | fixed |
+| [With `batch = true`, a `batched` policy got two dimensions for the rows](batch-key-doubles-served-dimension.md) | fixed |
 | [With a 350 ms model, a waypoint path of 15 cm never drives](short-path-never-drives.md) | fixed |
 | [With a quick waypoint model and a long expiry, a robot weaved for ever](waypoints-weave-on-a-line.md) | fixed |
 | [`done` beside a plan of no steps never ended the task](done-without-steps-ignored.md) | fixed |
+| [`done` beside an empty list of steps ended no task](done-beside-empty-list-is-refused.md) | fixed |
 | [`leash.serve` lost a row's `done`](done-lost-in-a-served-batch.md) | fixed |
 
 ## Networks
