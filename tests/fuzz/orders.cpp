@@ -1,6 +1,7 @@
 // Books of orders, and an operator's requests to a relay.
 #include <cassert>
 
+#include "orders/area.h"
 #include "orders/book.h"
 #include "orders/carrier.h"
 #include "relay/relay.h"
@@ -40,7 +41,7 @@ const Target kBook("order-book", 20'000, one_book, [](std::string_view input) {
   for (const wire::Order& order : book.orders()) {
     assert(!book.is_lifted(orders::id_of(order)) && orders::parse_id(orders::id_text(order)));
     std::ignore = std::tuple(orders::check(order), orders::selects(order, "picker-1"),
-                             orders::reaches(order, orders::Position{1, 1}),
+                             orders::metres_outside(order.robots(), {1, 1}) == 0,
                              orders::describe_action(order), orders::describe_robots(order));
   }
 });

@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "base/random.h"
+#include "orders/area.h"
 #include "orders/carrier.h"
-#include "orders/margin.h"
 
 namespace leash::orders {
 namespace {
@@ -99,17 +99,17 @@ TEST(Order, ReachesItsAreaItsEdgeAndAnUnknownPosition) {
   }
   EXPECT_TRUE(check(bend));
   for (const Position inside : {Position{3, 0.5}, {0.5, 3}, {0.5, 1}, {4, 1}, {0.5, 4}}) {
-    EXPECT_TRUE(reaches(bend, inside));
+    EXPECT_EQ(metres_outside(bend.robots(), inside), 0);
   }
   for (const Position outside : {Position{2, 2}, {-1, 1}, {5, 0}, {-1, 4}}) {
-    EXPECT_FALSE(reaches(bend, outside) || keeps(bend, outside));
+    EXPECT_EQ(metres_outside(bend.robots(), outside), 1);
   }
-  for (const Position near : {Position{4.1, 1.1}, {-0.19, 2}, {2, 1.19}}) {
-    EXPECT_TRUE(keeps(bend, near) && !reaches(bend, near));
-  }
-  EXPECT_FALSE(keeps(bend, Position{4.15, 1.15}));
-  EXPECT_TRUE(reaches(bend, position_in({})));
-  EXPECT_TRUE(reaches(bend, position_in(std::array{9.F, NAN})));
+  EXPECT_NEAR(metres_outside(bend.robots(), {4.1, 1.1}), 0.141, 0.001);
+  EXPECT_NEAR(metres_outside(bend.robots(), {-0.19, 2}), 0.19, 0.001);
+  EXPECT_NEAR(metres_outside(bend.robots(), {2, 1.19}), 0.19, 0.001);
+  EXPECT_NEAR(metres_outside(bend.robots(), {4.15, 1.15}), 0.212, 0.001);
+  EXPECT_FALSE(position_in({}));
+  EXPECT_FALSE(position_in(std::array{9.F, NAN}));
 }
 
 wire::OrderNews news_of(std::initializer_list<std::uint32_t> numbers) {

@@ -193,6 +193,8 @@ TEST_F(Orders, HoldARobotThatKnowsNoneByGivingItNoPlans) {
   order.set_kind(wire::Order::LIMIT);
   order.set_limit_um_s(1);
   EXPECT_EQ(answer_to(order), Answering::TOO_OLD);
+  EXPECT_FALSE(drives());
+  lift_the_last();
   EXPECT_TRUE(drives());
 
   order = hold();
