@@ -197,7 +197,6 @@ Result<Reply> Operator::clear(const Robots& robots, const Manner& manner) const 
   order = TRY(call->complete(order, robots));
   const Round before = call->run({.roll_call = order, .site = order.robots().site()});
   order.mutable_robots()->clear_names();
-  order.mutable_robots()->clear_area();
   order.mutable_robots()->clear_hundredths();
   for (const Findings& site : before.sites) {
     for (const auto& [name, robot] : site.robots) {

@@ -117,7 +117,10 @@ void check_durable(const Complaints& complaints) {
 }
 
 std::string excuse_of(const Answering& robot) {
-  if (robot.state() == Answering::TOO_OLD) return "it runs 0.4.0, which obeys only holds";
+  if (robot.state() == Answering::TOO_OLD) {
+    return "it gets no plans until it is upgraded, since 0.4.0 obeys only holds, and 0.5.0 may not "
+           "know where it is";
+  }
   if (robot.state() == Answering::SLOWING)
     return "it has the order, and is not yet seen to slow, or its base still has a fault";
   return fmt::format("it has not confirmed the order, and was last heard {:.1f} s ago",

@@ -183,6 +183,7 @@ Robot::~Robot() {
 }
 
 void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state) {
+  impl_->robot.add_pose(Instant(captured.time_since_epoch()), state);
   impl_->robot.add_frame(Instant(captured.time_since_epoch()), {std::move(jpeg)}, std::move(state));
 }
 
@@ -194,6 +195,7 @@ void Robot::add_view(std::string camera, RobotClock::time_point captured, std::s
 
 void Robot::add_frame(RobotClock::time_point captured, const Pixels& pixels,
                       std::vector<float> state) {
+  impl_->robot.add_pose(Instant(captured.time_since_epoch()), state);
   impl_->robot.add_frame(Instant(captured.time_since_epoch()), copy_of(pixels), std::move(state));
 }
 

@@ -208,7 +208,8 @@ Json json_of(const SiteSums& site) {
 }
 
 bool has_place(const RobotState& robot) {
-  return robot.has_telemetry() && std::isfinite(robot.telemetry().x_m() + robot.telemetry().y_m());
+  const wire::Telemetry& told = robot.telemetry();
+  return (told.has_x_m() || told.has_y_m()) && std::isfinite(told.x_m() + told.y_m());
 }
 
 }  // namespace
@@ -383,9 +384,13 @@ Json servers_json(const Overview& fleet) {
 
 Json floor_json(const Overview& fleet) {
   Json floor;
-  for (const char* column : {"name", "x", "y", "yaw", "state"}) floor[column] = Json::array();
+  for (const char* column : {"name", "x", "y", "yaw", "state", "unplaced"})
+    floor[column] = Json::array();
   for (const auto& [name, robot] : fleet.registry.robots()) {
-    if (!has_place(robot.state)) continue;
+    if (!has_place(robot.state)) {
+      floor["unplaced"].push_back(as_text(name));
+      continue;
+    }
     const wire::Telemetry& telemetry = robot.state.telemetry();
     floor["name"].push_back(as_text(name));
     floor["x"].push_back(rounded(telemetry.x_m()));

@@ -5,50 +5,21 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
 
 #include "base/quotes.h"
 #include "base/random.h"
 #include "base/try.h"
 #include "guard/limits.h"
+#include "orders/area.h"
 #include "wire/network.h"
 
 namespace leash::orders {
 namespace {
 
 constexpr std::uint32_t kHundredthsOfAll = 10'000;
-constexpr int kMostCorners = 100;
 
 bool is_one_line(std::string_view text) {
   return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
-}
-
-Position corner(const wire::Selection& robots, int index) {
-  index %= robots.area_size() / 2;
-  return {robots.area(2 * index), robots.area(2 * index + 1)};
-}
-
-// Above zero if `point` is to the left of the line from `a` to `b`.
-double side(Position a, Position b, Position point) {
-  return (double{b.x_m} - a.x_m) * (double{point.y_m} - a.y_m) -
-         (double{b.y_m} - a.y_m) * (double{point.x_m} - a.x_m);
-}
-
-bool is_between(float value, float a, float b) {
-  return std::min(a, b) <= value && value <= std::max(a, b);
-}
-
-Result<> check_area(const wire::Selection& robots) {
-  const int corners = robots.area_size() / 2;
-  if (robots.area_size() % 2 != 0 || corners < 3 || corners > kMostCorners ||
-      !std::ranges::all_of(robots.area(), [](float value) { return std::isfinite(value); })) {
-    return fail("an area is the x and y of a rectangle's 2 opposite corners, or of 3 to {} corners",
-                kMostCorners);
-  }
-  for (int i = 1; i < corners; ++i) {
-    if (side(corner(robots, 0), corner(robots, i), corner(robots, i + 1)) != 0) return {};
-  }
-  return fail("the area's corners lie on one line, so no robot could be inside it");
 }
 
 Result<> check_selection(const wire::Selection& robots) {
@@ -69,8 +40,9 @@ Result<> check_selection(const wire::Selection& robots) {
 
 }  // namespace
 
-std::string id_text(const wire::Order& order) {
-  return fmt::format("{:08x}-{}", order.id().series(), order.id().number());
+std::string id_text(Id id) {
+  return fmt::format("{:08x}-{}", static_cast<std::uint64_t>(id) >> 32,
+                     static_cast<std::uint32_t>(id));
 }
 
 Result<wire::OrderId> parse_id(std::string_view text) {
@@ -113,11 +85,6 @@ Result<> check(const wire::Order& order) {
   return {};
 }
 
-std::optional<Position> position_in(std::span<const float> state) {
-  if (state.size() < 2 || !std::isfinite(state[0]) || !std::isfinite(state[1])) return {};
-  return Position{state[0], state[1]};
-}
-
 bool selects(const wire::Order& order, const std::string& robot) {
   const wire::Selection& robots = order.robots();
   const auto fits = [&](const std::string& pattern) {
@@ -126,25 +93,6 @@ bool selects(const wire::Order& order, const std::string& robot) {
   if (!robots.names().empty() && std::ranges::none_of(robots.names(), fits)) return false;
   return !robots.has_hundredths() ||
          stable_hash(robot, stable_hash("percent")) % kHundredthsOfAll < robots.hundredths();
-}
-
-// By the winding number, so that a polygon which crosses itself reaches all that it encloses.
-bool reaches(const wire::Order& order, const std::optional<Position>& position) {
-  const int corners = order.robots().area_size() / 2;
-  if (corners == 0 || !position) return true;
-  int windings = 0;
-  for (int i = 0; i < corners; ++i) {
-    const Position a = corner(order.robots(), i);
-    const Position b = corner(order.robots(), i + 1);
-    const double left = side(a, b, *position);
-    if (left == 0 && is_between(position->x_m, a.x_m, b.x_m) &&
-        is_between(position->y_m, a.y_m, b.y_m)) {
-      return true;
-    }
-    if (a.y_m <= position->y_m && position->y_m < b.y_m && left > 0) ++windings;
-    if (b.y_m <= position->y_m && position->y_m < a.y_m && left < 0) --windings;
-  }
-  return windings != 0;
 }
 
 std::string_view verb_of(const wire::Order& order) {

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,7 +20,8 @@ inline Id id_of(const wire::Order& order) {
   return id_of(order.id().series(), order.id().number());
 }
 // Such as "9f04c1d2-7".
-std::string id_text(const wire::Order& order);
+std::string id_text(Id id);
+inline std::string id_text(const wire::Order& order) { return id_text(id_of(order)); }
 Result<wire::OrderId> parse_id(std::string_view text);
 
 inline constexpr std::size_t kMaxWhyBytes = 500;
@@ -32,18 +31,9 @@ Result<> check(const wire::Signature& signature);
 // All but its id.
 Result<> check(const wire::Order& order);
 
-struct Position {
-  float x_m = 0;
-  float y_m = 0;
-};
-// From a frame's state, which begins with x and y. Absent: it is unknown.
-std::optional<Position> position_in(std::span<const float> state);
-
 // Whether it is for that robot, leaving any area aside. A site has only its own orders.
 bool selects(const wire::Order& order, const std::string& robot);
 inline bool has_area(const wire::Order& order) { return !order.robots().area().empty(); }
-// True too with no area, on its edge, and where the position is unknown.
-bool reaches(const wire::Order& order, const std::optional<Position>& position);
 // An order of a later release, which this one cannot obey, is a hold.
 inline bool holds(const wire::Order& order) {
   return order.kind() == wire::Order::HOLD || !wire::Order::Kind_IsValid(order.kind());

@@ -7,10 +7,14 @@
 #include <utility>
 
 #include "base/random.h"
-#include "orders/margin.h"
 
 namespace leash::robot {
 namespace {
+
+// An order binds a robot until that is so far outside its area. Otherwise a held robot whose
+// position jitters on the edge would drive in fits.
+constexpr double kClearlyOutsideM = 0.2;
+constexpr int kMostIdsInMark = 16;
 
 // Each fault gets a new id, so an order that names this number can clear no later one.
 std::uint64_t fault_in(const orders::Set& set) {
@@ -46,9 +50,12 @@ void Obedience::on_news(Instant now, const wire::OrderNews& news, wire::Channel&
   relay.send(answer);
 }
 
-void Obedience::on_frame(Instant now, std::span<const float> state) {
-  position_ = orders::position_in(state);
-  review(now);
+void Obedience::on_fix(Instant now, const std::optional<Fix>& fix) {
+  if (std::exchange(fix_, fix) != fix) review(now);
+}
+
+bool Obedience::drives_outside_an_area() const {
+  return !outside_.empty() && last_tick_.command && last_tick_.command->velocity.linear_um_s != 0;
 }
 
 void Obedience::on_report(const guard::Report& report, bool base_has_fault) {
@@ -68,13 +75,21 @@ void Obedience::select(Instant now) {
 
 void Obedience::review(Instant now) {
   const auto id = [](const wire::Order& order) { return orders::id_of(order); };
-  auto here = std::views::filter(selected_, [&](const wire::Order& order) {
-    return orders::reaches(order, position_) ||
-           (std::ranges::binary_search(binding_, id(order), {}, id) &&
-            orders::keeps(order, position_));
-  });
+  const auto binds = [&](const wire::Order& order) {
+    return !std::ranges::binary_search(outside_, id(order));
+  };
+  std::vector<orders::Id> outside;
+  for (const wire::Order& order : selected_) {
+    if (fix_ && orders::metres_outside(order.robots(), fix_->position) >
+                    fix_->radius_m + (binds(order) ? kClearlyOutsideM : 0)) {
+      outside.push_back(id(order));
+    }
+  }
+  outside_ = std::move(outside);
+  auto here = std::views::filter(selected_, binds);
   if (std::ranges::equal(here, binding_, {}, id, id)) return;
   binding_ = std::vector(here.begin(), here.end());
+  ++changes_;
   options_.restrain([this](orders::Set& set) { restrain(set); });
 
   log::Orders record;
@@ -98,8 +113,8 @@ void Obedience::restrain(orders::Set& set) {
   std::vector<orders::Key> standing;
   bool clears = false;
   for (const wire::Order& order : binding_) {
-    clears |=
-        order.kind() == wire::Order::CLEAR && std::ranges::count(order.faults(), fault_in(set)) > 0;
+    clears |= order.kind() == wire::Order::CLEAR && (fix_ || !orders::has_area(order)) &&
+              std::ranges::count(order.faults(), fault_in(set)) > 0;
     if (const auto restraint = restraint_of(order)) {
       set.keep(standing.emplace_back(restraint->key), true, restraint->terms);
       strictest_.add(*restraint);
@@ -128,10 +143,19 @@ void Obedience::fill(wire::OrderMark& mark) const {
   mark.set_held(strictest_.held);
   mark.set_slowing(is_slowing());
   mark.set_fault(fault_);
+  if (selected_.empty()) return;
+  wire::OrderMark::Binding& named = *mark.mutable_binding();
+  for (const bool areas : {true, false}) {
+    for (const wire::Order& order : binding_) {
+      if (orders::has_area(order) != areas) continue;
+      if (named.ids_size() == kMostIdsInMark) return named.set_more_areas(areas);
+      named.add_ids(static_cast<std::uint64_t>(orders::id_of(order)));
+    }
+  }
 }
 
 void Obedience::tell(wire::Channel& relay) {
-  const std::tuple news(strictest_.held, is_slowing(), fault_);
+  const std::tuple news(changes_, is_slowing(), fault_);
   if (std::exchange(told_, news) == news) return;
   wire::Envelope message;
   fill(*message.mutable_order_news()->mutable_mark());

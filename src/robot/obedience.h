@@ -4,13 +4,13 @@
 
 #include <functional>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "orders/carrier.h"
 #include "orders/set.h"
 #include "robot/pilot/pilot.h"
+#include "robot/whereabouts.h"
 #include "wire/transport/channel.h"
 
 namespace leash::robot {
@@ -29,12 +29,15 @@ class Obedience {
   // Puts the saved orders into effect.
   void begin(Instant now) { select(now); }
   void on_news(Instant now, const wire::OrderNews& news, wire::Channel& relay);
-  void on_frame(Instant now, std::span<const float> state);
+  // With no fix, the robot is inside every area.
+  void on_fix(Instant now, const std::optional<Fix>& fix);
   void on_report(const guard::Report& report, bool base_has_fault);
   // Tells the relay of a change that its next heartbeat would be late with.
   void tell(wire::Channel& relay);
   void fill(wire::OrderMark& mark) const;
 
+  // It may enter an area with any tick.
+  [[nodiscard]] bool drives_outside_an_area() const;
   // It takes the place of the robot's own.
   [[nodiscard]] const std::optional<Pin>& pin() const { return pin_; }
 
@@ -48,14 +51,16 @@ class Obedience {
   Pilot& pilot_;
   std::function<void(Instant)> on_pin_;
   orders::Carrier carrier_{options_.store};
-  std::optional<orders::Position> position_;
+  std::optional<Fix> fix_;
   std::vector<wire::Order> selected_;  // For this robot, somewhere.
   std::vector<wire::Order> binding_;   // Here.
+  std::vector<orders::Id> outside_;    // The rest.
   orders::Strictest strictest_;
   std::optional<Pin> pin_;
   std::uint64_t fault_ = 0;
   guard::Report last_tick_;
-  std::tuple<bool, bool, std::uint64_t> told_;
+  std::uint64_t changes_ = 0;  // Of `binding_`.
+  std::tuple<std::uint64_t, bool, std::uint64_t> told_;
 };
 
 // Absent unless it is a hold or a limit.

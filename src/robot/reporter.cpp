@@ -39,16 +39,10 @@ wire::Progress progress_of(Instant now, const Pilot& pilot) {
   return progress;
 }
 
-void Reporter::on_frame(Instant now, Instant captured, std::size_t bytes,
-                        std::span<const float> state) {
+void Reporter::on_frame(Instant now, Instant captured, std::size_t bytes) {
   frame_bytes_.add(static_cast<double>(bytes), frame_bytes_.get() > 0 ? 8 : 1);
   camera_.on_frame(captured);
   camera_lag_.add(now - captured, camera_.period() > 0s ? 8 : 1);
-  if (state.size() >= 3) {
-    telemetry_.set_x_m(state[0]);
-    telemetry_.set_y_m(state[1]);
-    telemetry_.set_yaw_rad(state[2]);
-  }
 }
 
 void Reporter::set_restraints(std::string_view words) {
@@ -99,6 +93,11 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
 void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
   const Tally& tally = pilot_.tally();
   telemetry = telemetry_;
+  if (fix_) {
+    telemetry.set_x_m(fix_->position.x_m);
+    telemetry.set_y_m(fix_->position.y_m);
+    if (fix_->position.yaw_rad) telemetry.set_yaw_rad(*fix_->position.yaw_rad);
+  }
   telemetry.set_build(std::string(build()));
   telemetry.set_driven_mm(tally.driven_um / 1000);
   telemetry.set_ticks(tally.ticks);

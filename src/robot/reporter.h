@@ -10,6 +10,7 @@
 #include "robot/camera_period.h"
 #include "robot/pilot/pilot.h"
 #include "robot/relays/attachment.h"
+#include "robot/whereabouts.h"
 #include "wire/farewell.h"
 
 namespace leash::robot {
@@ -21,9 +22,10 @@ class Reporter {
  public:
   Reporter(Instant now, const Pilot& pilot) : pilot_(pilot), next_telemetry_(now) {}
 
-  void on_frame(Instant now, Instant captured, std::size_t bytes, std::span<const float> state);
+  void on_frame(Instant now, Instant captured, std::size_t bytes);
   [[nodiscard]] const CameraPeriod& camera() const { return camera_; }
 
+  void set_fix(const std::optional<Fix>& fix) { fix_ = fix; }
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
@@ -61,6 +63,7 @@ class Reporter {
   CameraPeriod camera_;
   FadingMean<Duration> camera_lag_;
   FadingMean<> frame_bytes_;
+  std::optional<Fix> fix_;
   wire::Radio radio_;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;

@@ -41,6 +41,16 @@ Result<host::Picture> picture_of(const RawImage& image) {
   });
 }
 
+// A localiser says so with a quaternion that is no rotation, or with a huge variance.
+bool is_lost(const Odometry& odometry) {
+  constexpr double kMostVarianceM2 = 100;
+  const auto& [x, y, z, w] = odometry.pose.pose.orientation;
+  const auto& covariance = odometry.pose.covariance;
+  const bool is_rotation = std::abs(x * x + y * y + z * z + w * w - 1) < 0.5;
+  const bool is_sure = covariance[0] <= kMostVarianceM2 && covariance[7] <= kMostVarianceM2;
+  return !is_rotation || !is_sure;
+}
+
 BaseState state_of(const Odometry& odometry) {
   const auto& [position, turn] = odometry.pose.pose;
   const auto& [linear, angular] = odometry.twist.twist;
@@ -146,8 +156,9 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
   if (config_.ros.odometry.empty()) return;
   const auto take_odometry = [this](const Odometry& odometry, Origin) {
     base_.hear_odometry();
-    loop_.post(
-        std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state_of(odometry)));
+    BaseState state = state_of(odometry);
+    if (config_.robot.pose_on_map && is_lost(odometry)) std::fill_n(state.begin(), 3, NAN);
+    loop_.post(std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state));
   };
   dds.read(config_.ros.odometry, kOdometry, QosLevel::kBestEffort, take_odometry);
 }
@@ -247,13 +258,14 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
   base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
   if (!keeper_) robot_.add_odometry(*measured, state[3], state[4]);
+  robot_.add_pose(*measured, state);
   if (!finite) {
-    odometry_health_.trouble = "its pose or twist is not a number";
+    odometry_health_.trouble =
+        "its pose or twist is not a number, or its source says that it is lost";
     return;
   }
   odometry_health_.well = true;
   track_.add(*measured, state);
-  robot_.add_pose(*measured, state);
 }
 
 std::unique_ptr<bases::DeployedKeeper> Bridge::meet_keeper() {

@@ -165,6 +165,13 @@ BridgeConfig read_config_with(config::Table root, host::RobotConfig (*read_robot
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   read_stamp_timeout(root.table("ros"), config);
   if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
+  // ROS's `odom` counts from wherever its driver last started.
+  host::read_pose_on_map(root, false, config.robot);
+  if (config.robot.pose_on_map && config.ros.odometry.empty()) {
+    root.refuse("pose_on_map",
+                "cannot be true of a pose that is reckoned from a keeper's speeds; set "
+                "odometry_topic in [ros] to a localised source, or remove this");
+  }
   config.robot.how_to = {
       .lift_limit =
           publish_once(config.ros.speed_limit, "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),

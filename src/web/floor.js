@@ -12,7 +12,7 @@ const MOST_SCALE = 200;
 class Floor {
   constructor(canvas, onPick) {
     this.canvas = canvas;
-    this.robots = { name: [], x: [], y: [], yaw: [], state: [] };
+    this.robots = { name: [], x: [], y: [], yaw: [], state: [], unplaced: [] };
     this.from = { x: [], y: [] };
     this.since = 0;
     this.view = { x: 0, y: 0, scale: 1 };  // The centre in metres, and pixels to a metre.

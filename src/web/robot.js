@@ -65,7 +65,7 @@ function matches() {
   const typed = byId('find').value.trim();
   const words = typed.toLowerCase().split(/\s+/);
   if (typed === '') return [];
-  return floor.robots.name
+  return [...floor.robots.name, ...floor.robots.unplaced]
     .filter((name) => words.every((word) => name.toLowerCase().includes(word)))
     .sort((a, b) => (b === typed) - (a === typed) || a.length - b.length);
 }

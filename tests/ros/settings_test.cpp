@@ -97,6 +97,17 @@ TEST_F(SettingsTest, StampsCarryDeadlinesOnlyWhereTheyCan) {
   EXPECT_THAT(refusal(read(stamps + "[keeper]\nserial = 'tty'", "")), HasSubstr("to a keeper"));
 }
 
+TEST_F(SettingsTest, OnlyOdometryThatIsSaidToBeOnTheMapIsAPosition) {
+  EXPECT_FALSE(read("").value().robot.pose_on_map);
+  EXPECT_THAT(refusal(read("[vda5050]\nbroker = 'mqtt://127.0.0.1:1883'")),
+              HasSubstr("pose_on_map = true"));
+  const std::string keeper =
+      "key = 'robot.key'\nrelays = ['127.0.0.1:7300']\npose_on_map = true\n"
+      "[log]\nfolder = 'log'\nkeep_days = 1\n[keeper]\nserial = 'tty'\n";
+  EXPECT_THAT(refusal(load(keeper)), HasSubstr("reckoned"));
+  EXPECT_TRUE(load(keeper + "[ros]\nodometry_topic = 'on_map'").value().robot.pose_on_map);
+}
+
 TEST_F(SettingsTest, ResolvesNamesAsRosDoes) {
   for (const std::string space : {"yard/p7", "/yard/p7", "/yard/p7/"}) {
     const Settings settings =

@@ -47,6 +47,7 @@ void Control::enter(const Event& event) {
       robot_->pilot().set_restraints(options_.standing(true));
     }
     robot_->pilot().on_report(board_.now(), report);
+    whereabouts_.on_tick(robot_->pilot().settings().grid.start_of(report.tick + 1), report);
     recorder_.watch(board_.now(), robot_->pilot());
     if (obedience_) {
       obedience_->on_report(report, report.local_stop && options_.stop_reason &&
@@ -60,6 +61,9 @@ void Control::enter(const Event& event) {
   for (robot::TimedStop stop; options_.take_timed_stop && options_.take_timed_stop(stop);) {
     robot_->pilot().on_timed_stop(board_.now(), stop);
   }
+  const std::optional<robot::Fix> fix = whereabouts_.fix(board_.now());
+  robot_->set_fix(fix);
+  if (obedience_) obedience_->on_fix(board_.now(), fix);
   event(board_.now(), *robot_);
   if (options_.tracker != nullptr)
     options_.tracker->hand_over(board_.now(), robot_->pilot(), shutting_down_);
@@ -67,6 +71,9 @@ void Control::enter(const Event& event) {
   robot_->tell_of_orders();
   if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());
   next_timer_ = robot_->next_timer();
+  if (obedience_ && obedience_->drives_outside_an_area()) {
+    next_timer_ = std::min(next_timer_, board_.now() + kTickPeriod);
+  }
   if (options_.on_status) tell_status(board_.now());
 }
 
@@ -113,7 +120,6 @@ void Control::take_frame(const Cameras::Frame& frame) {
   }
   bool is_history = false;
   enter([&](Instant now, robot::Robot& robot) {
-    if (obedience_) obedience_->on_frame(now, frame.state);
     const std::vector<std::string_view> past = past_images_.before(frame.main_captured);
     const robot::CameraFrame whole{number,
                                    frame.captured,
@@ -133,6 +139,10 @@ void Control::take_frame(const Cameras::Frame& frame) {
     recorder_.on_frame(board_.now(), board_.wall_clock(), robot, whole, frame.raws, *sent);
   });
   if (is_history) past_images_.add(frame.main_captured, frame.image);
+}
+
+void Control::set_position(Instant measured, const std::optional<orders::Position>& position) {
+  whereabouts_.on_position(board_.now(), measured, position);
 }
 
 void Control::note_mark(std::string note) {

@@ -84,6 +84,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
                         jpeg::SharedRaw raw = {});
   void add_view(std::string_view camera, Instant captured, std::string_view jpeg,
                 jpeg::SharedRaw raw = {});
+  // Where the robot was on the map at that time. Absent: it was lost.
+  void set_position(Instant measured, const std::optional<orders::Position>& position);
   void note_mark(std::string note);
   // Any thread may change these, and the control thread then calls follow_tasks().
   [[nodiscard]] Tasks& tasks() { return tasks_; }
@@ -150,6 +152,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::map<InstructionId, std::pair<TaskId, std::string>> recent_tasks_;
   std::optional<Answer> answer_;  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
+  robot::Whereabouts whereabouts_;
   std::optional<robot::Robot> robot_;
   std::optional<robot::Obedience> obedience_;
 };

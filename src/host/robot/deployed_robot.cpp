@@ -40,6 +40,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       membership_(config.membership),
       voice_(voice),
       how_to_(config.how_to),
+      pose_on_map_(config.pose_on_map),
       disk_(take_log_folder(config)),
       socket_(or_throw(io::open_outlets(loop, kAnyPort, config.interfaces))),
       network_(loop, *socket_, membership_.key, voice.warn),
@@ -71,8 +72,6 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
 }
 
 void DeployedRobot::add_frame(Instant captured, Picture picture, std::vector<float> state) {
-  fleet_.on_frame(captured, state);
-  add_pose(captured, state);
   const std::size_t bytes = picture.bytes();
   post_image(bytes,
              [this, captured, picture = std::move(picture), state = std::move(state)]() mutable {
@@ -88,6 +87,15 @@ void DeployedRobot::add_view(std::string camera, Instant captured, Picture pictu
                if (!clean(camera, captured, picture)) return;
                host_.control()->add_view(camera, captured, picture.jpeg, std::move(picture.raw));
              });
+}
+
+void DeployedRobot::add_pose(Instant measured, std::span<const float> state) {
+  tracker_.add_pose(loop_.clock().now(), measured, state);
+  if (!pose_on_map_) return;
+  fleet_.on_pose(measured, state);
+  loop_.post([this, measured, position = orders::position_in(state)] {
+    host_.control()->set_position(measured, position);
+  });
 }
 
 void DeployedRobot::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {

@@ -52,10 +52,8 @@ class DeployedRobot {
   void add_view(std::string camera, Instant captured, Picture picture);
   // As in CheckedBase, and it is logged.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
-  // Only for the log, which also has the pose of each frame.
-  void add_pose(Instant measured, std::span<const float> state) {
-    tracker_.add_pose(loop_.clock().now(), measured, state);
-  }
+  // For the log. If the config says that poses are on the map, it is also the robot's position.
+  void add_pose(Instant measured, std::span<const float> state);
   // Logs the note, and keeps a clip.
   void mark(std::string note);
   [[nodiscard]] BootId boot() const { return host_.boot(); }
@@ -107,6 +105,7 @@ class DeployedRobot {
   const Membership membership_;
   const Voice voice_;
   const Restraints::HowTo how_to_;
+  const bool pose_on_map_;
   io::Warnings warnings_{voice_.warn};
   struct Filter {
     explicit Filter(jpeg::FrameFilter filter) : frames(std::move(filter)) {}

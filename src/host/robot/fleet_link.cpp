@@ -175,17 +175,18 @@ FleetLink::FleetLink(const std::optional<vda5050::Settings>& settings, DeployedR
 
 FleetLink::~FleetLink() = default;
 
-void FleetLink::on_frame(Instant captured, std::span<const float> state) {
-  const auto has = [&](std::size_t count) {
-    return state.size() >= count &&
-           std::ranges::all_of(state.first(count), [](float one) { return std::isfinite(one); });
-  };
-  if (!running_ || captured > io::system_clock().now()) return;
-  if (!has(3)) return running_->sense([&](vda5050::Facts& facts) { facts.lost_at = captured; });
-  vda5050::Pose pose{captured, state[0], state[1], state[2]};
-  if (has(5)) pose.velocity = {state[3], state[4]};
+void FleetLink::on_pose(Instant measured, std::span<const float> state) {
+  if (!running_ || measured > io::system_clock().now()) return;
+  const std::optional<orders::Position> at = orders::position_in(state);
+  if (!at || !at->yaw_rad) {
+    return running_->sense([&](vda5050::Facts& facts) { facts.lost_at = measured; });
+  }
+  vda5050::Pose pose{measured, at->x_m, at->y_m, *at->yaw_rad};
+  if (state.size() >= 5 && std::isfinite(state[3]) && std::isfinite(state[4])) {
+    pose.velocity = {state[3], state[4]};
+  }
   running_->sense([&](vda5050::Facts& facts) {
-    if (!facts.last_pose || facts.last_pose->seen < captured) facts.last_pose = pose;
+    if (!facts.last_pose || facts.last_pose->seen < measured) facts.last_pose = pose;
   });
 }
 

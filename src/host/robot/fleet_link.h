@@ -20,7 +20,7 @@ class FleetLink {
             const Voice& voice);
   ~FleetLink();
 
-  void on_frame(Instant captured, std::span<const float> state);
+  void on_pose(Instant measured, std::span<const float> state);
   // Outside 0 to 100, the charge is not known.
   void set_battery(double percent, bool charging);
 

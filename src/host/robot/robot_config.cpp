@@ -109,6 +109,7 @@ std::string describe_tasks(const RobotConfig& config) {
     text += fmt::format("  its {} camera is rendered, so a stuck picture would go unseen\n",
                         camera.empty() ? "main" : camera);
   }
+  if (!config.pose_on_map) text += "  has no position, so an order for any area binds it\n";
   if (!config.require_real_time) text += "  runs even with no real-time priority\n";
   if (!options.pin.version.empty()) {
     text += fmt::format("  takes plans from model {}{}{}\n", options.pin.version,
@@ -205,7 +206,17 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   if (root.has("vda5050")) {
     config.vda5050 = vda5050::read_settings(root.table("vda5050"), options.name, options.limits);
   }
+  read_pose_on_map(root, true, config);
   return config;
+}
+
+void read_pose_on_map(config::Table root, bool usually, RobotConfig& config) {
+  config.pose_on_map = root.boolean("pose_on_map", usually);
+  if (config.vda5050 && !config.pose_on_map) {
+    root.refuse("vda5050",
+                "needs a position on the fleet manager's map; give the robot a localised pose (on "
+                "ROS, with odometry_topic), and write pose_on_map = true at the config's top");
+  }
 }
 
 std::optional<std::string> describe_top(const guard::Limits& limits) {

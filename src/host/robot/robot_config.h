@@ -23,6 +23,8 @@ struct RobotConfig {
   std::filesystem::path log_folder;
   retention::CustodySettings custody;
   std::optional<vda5050::Settings> vda5050;
+  // Its poses are on the map that its site shares, and do not count from wherever it started.
+  bool pose_on_map = true;
   Restraints::HowTo how_to;
   std::string wifi = "auto";  // The interface whose access point is its radio cell, or "off".
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
@@ -37,6 +39,9 @@ RobotConfig read_robot_config(config::Table root);
 RobotConfig read_timeout_robot_config(config::Table root);
 // For a base that obeys each command's deadlines, so the file need not state a timeout.
 RobotConfig read_deadline_robot_config(config::Table root);
+
+// Reads `pose_on_map`, which is `usually` if the file leaves it out.
+void read_pose_on_map(config::Table root, bool usually, RobotConfig& config);
 
 // For an operator to check.
 // A sentence, if the robot keeps below `max_speed` or `max_turn_rate`.

@@ -31,7 +31,7 @@ Order read_order(config::Table& table, const Scenario& scenario) {
   if (table.has("for_s")) order.lasts = table.duration("for_s", {}, kRunSeconds);
   order.target = read_robots_ordered(table, scenario);
   if (table.has("percent")) order.percent = table.number("percent", 100, {0.01, 100});
-  order.area = table.numbers("area", {-1e6, 1e6});
+  order.area = table.numbers("area", {-1e5, 1e5});
   if (table.has("area") && (order.area.size() < 6 || order.area.size() % 2 != 0)) {
     table.refuse("area", "must be the x and y of three or more corners");
   }

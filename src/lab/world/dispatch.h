@@ -102,6 +102,7 @@ inline void show(host::Control& robot, const RobotGroup& group, const SkewedCloc
       records::Frame{std::max(exposure.at - group.views_lead, 0us), robot.boot(), number, oldest});
   const std::string& jpeg = picture.take(number, exposure.state);
   for (int view = 0; view < group.views; ++view) robot.add_view(view_name(view), oldest, jpeg);
+  robot.set_position(captured, orders::position_in(exposure.state));
   robot.add_frame(captured, jpeg, exposure.state);
 }
 

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <set>
 #include <utility>
 
+#include "ops/fleet/trouble.h"
 #include "orders/order.h"
 
 namespace leash::ops {
@@ -23,13 +23,12 @@ struct InForce {
   std::set<std::string> lacking;  // Relays that steer without it.
 };
 
-// A relay says nothing of an order that it lacks, so its robots are counted here.
+// Such a relay knows only which of its robots obey the order. The rest may be anywhere.
 void add_robots_of_lacking_relays(const Overview& fleet, InForce& one) {
+  const std::string id = orders::id_text(*one.order);
   for (const auto& [name, robot] : fleet.registry.robots()) {
-    const wire::Telemetry& told = robot.state.telemetry();
     if (one.lacking.contains(robot.relay) && !robot.state.has_sign_off() &&
-        orders::selects(*one.order, name) &&
-        orders::reaches(*one.order, orders::position_in(std::array{told.x_m(), told.y_m()}))) {
+        orders::selects(*one.order, name) && std::ranges::count(robot.state.obeys(), id) == 0) {
       one.others.push_back(as_text(name));
     }
   }
@@ -66,6 +65,19 @@ std::vector<InForce> in_force(const Overview& fleet) {
 std::string first_of(const std::vector<std::string>& names) {
   return fmt::format("{}{}", fmt::join(std::views::take(names, kDisobedientNamed), ", "),
                      names.size() > kDisobedientNamed ? " and more" : "");
+}
+
+// By id, the robots that obey each order which no relay has.
+std::map<std::string, std::vector<std::string>> foreign_orders(const Overview& fleet) {
+  std::map<std::string, std::vector<std::string>> robots;
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (robot.state.has_sign_off() || !is_heard(robot.state)) continue;
+    for (const std::string& id : robot.state.obeys()) robots[id].push_back(as_text(name));
+  }
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const wire::Order& order : relay.orders()) robots.erase(orders::id_text(order));
+  }
+  return robots;
 }
 
 }  // namespace
@@ -164,10 +176,18 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
     if (others.empty()) continue;
     findings.push_back(
         {Level::kWarning, "order_not_obeyed",
-         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}.{}",
-                     orders::id_text(*order), as_text(orders::describe_action(*order)),
-                     counted(others.size(), "robot"), first_of(others),
-                     orders::holds(*order) ? "" : " Robots of 0.4.0 obey only holds.")});
+         fmt::format(
+             "Order {} ({}) is not known to be obeyed by {}: {}.{}", orders::id_text(*order),
+             as_text(orders::describe_action(*order)), counted(others.size(), "robot"),
+             first_of(others),
+             orders::holds(*order) ? "" : " A robot that is too old to obey it gets no plans.")});
+  }
+  for (const auto& [id, robots] : foreign_orders(fleet)) {
+    findings.push_back(
+        {Level::kWarning, "orders_differ",
+         fmt::format("Order {0}, which no relay here has, binds {1}: {2}. If it is from another "
+                     "cluster, end it with `leash order lift {0} --force`.",
+                     as_text(id), counted(robots.size(), "robot"), first_of(robots))});
   }
   return findings;
 }

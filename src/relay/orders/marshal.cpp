@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "orders/margin.h"
-
 namespace leash::relay {
 namespace {
 
@@ -18,12 +16,16 @@ constexpr Duration kMissedFor = 10min;
 // A plan that left just before a hold has begun to drive by then, or never will.
 constexpr Duration kLastPlanStarts = 500ms;
 
-bool is_within(const RobotOrders& robot, const wire::Order& order) {
-  return (robot.held ? orders::keeps : orders::reaches)(order, robot.position);
+// Only the robot can say so, once it has the order.
+bool is_elsewhere(const RobotOrders& robot, const wire::Order& order, Answering::State state) {
+  const auto id = static_cast<std::uint64_t>(orders::id_of(order));
+  return orders::has_area(order) && state != Answering::UNHEARD && robot.binding &&
+         !robot.binding->more_areas() && std::ranges::count(robot.binding->ids(), id) == 0;
 }
 
-bool is_bound(const RobotLink& robot, const wire::Order& order) {
-  return robot.orders.slowing || is_within(robot.orders, order);
+// Of an order that it has. A robot of 0.4.0 knows none, and one of 0.5.0 may not know where it is.
+bool can_obey(const RobotOrders& robot, bool has_area) {
+  return robot.speaks && (robot.binding || !has_area);
 }
 
 }  // namespace
@@ -31,21 +33,7 @@ bool is_bound(const RobotLink& robot, const wire::Order& order) {
 void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat) {
   const bool overtaken = robot.last().boot() != 0 && beat.sent_us() < robot.last().sent_us();
   if (overtaken) return;
-  // A robot that has no position sends zeros.
-  const float pose[] = {beat.telemetry().x_m(), beat.telemetry().y_m(), beat.telemetry().yaw_rad()};
-  if (std::ranges::count(pose, 0) < 3) robot.orders.position = orders::position_in(pose);
-  if (beat.epoch() == 0) robot.orders.position.reset();
   if (beat.has_orders()) on_mark(now, robot, beat.orders());
-  review(robot);
-}
-
-// Only a robot of 0.4.0 cannot tell for itself that it has entered an area.
-void Marshal::on_frame(RobotLink& robot, const wire::Frame& frame) {
-  if (robot.orders.speaks || !robot.orders.held_in_areas) return;
-  wire::Observation seen;
-  if (!seen.ParseFromString(frame.observation())) seen.Clear();
-  robot.orders.position =
-      orders::position_in({seen.state().data(), static_cast<std::size_t>(seen.state_size())});
   review(robot);
 }
 
@@ -61,6 +49,7 @@ void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark
     robot.orders.says_held = mark.held();
     robot.orders.slowing = mark.slowing();
     robot.orders.fault = mark.fault();
+    robot.orders.binding = mark.has_binding() ? std::optional(mark.binding()) : std::nullopt;
   }
   replica_.serve(now, robot.orders, robot.channel);
 }
@@ -78,26 +67,21 @@ void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& ne
 
 void Marshal::review(RobotLink& robot) const {
   RobotOrders& own = robot.orders;
-  const auto is_for_it = [&](const wire::Order& order) {
-    return orders::selects(order, robot.name);
-  };
   if (std::exchange(own.reviewed, replica_.version()) != replica_.version()) {
     own.needs = 0;
-    own.held_anywhere = own.held_in_areas = false;
+    own.held_anywhere = own.held_in_areas = own.has_areas = false;
     for (const wire::Order& order : replica_.book().orders()) {
-      if (!is_for_it(order)) continue;
+      if (!orders::selects(order, robot.name)) continue;
+      own.has_areas |= orders::has_area(order);
       own.needs = std::max(own.needs, replica_.arrival(orders::id_of(order)).version);
       if (orders::holds(order))
         (orders::has_area(order) ? own.held_in_areas : own.held_anywhere) = true;
     }
   }
-  const auto holds_it_there = [&](const wire::Order& order) {
-    return orders::holds(order) && is_within(own, order) && is_for_it(order);
-  };
-  own.held = own.held_anywhere || own.says_held ||
-             (!own.speaks && own.held_in_areas &&
-              std::ranges::any_of(replica_.book().orders(), holds_it_there));
-  own.withheld = own.held || !replica_.steers() || (own.speaks && own.has < own.needs);
+  const bool is_behind = own.speaks && own.has < own.needs;
+  const bool is_too_old = own.needs > 0 && !is_behind && !can_obey(own, own.has_areas);
+  own.held = own.held_anywhere || own.says_held || (is_too_old && own.held_in_areas);
+  own.withheld = own.held || !replica_.steers() || is_behind || is_too_old;
 }
 
 void Marshal::follow(Instant now) {
@@ -144,8 +128,8 @@ Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& or
   if (replica_.book().find(id) == nullptr) return Answering::UNHEARD;
   const Replica::Arrival arrival = replica_.arrival(id);
   const RobotOrders& own = robot.orders;
-  if (own.speaks) {
-    if (own.has < arrival.version) return Answering::UNHEARD;
+  if (own.speaks && own.has < arrival.version) return Answering::UNHEARD;
+  if (can_obey(own, orders::has_area(order))) {
     const bool restrains = orders::holds(order) || order.kind() == wire::Order::LIMIT;
     const bool uncleared = order.kind() == wire::Order::CLEAR && own.fault != 0;
     return (restrains && own.slowing) || uncleared ? Answering::SLOWING : Answering::OBEYS;
@@ -169,9 +153,7 @@ void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport
     Answering& entry = add(robot.name, robot.heard());
     entry.set_state(state_of(robot, order));
     entry.set_fault(robot.orders.fault);
-    // One that has not been heard may have driven anywhere.
-    const bool is_heard = !order.has_id() || entry.state() != Answering::UNHEARD;
-    entry.set_elsewhere(is_heard && !is_bound(robot, order));
+    entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
   }
   for (const SignedOff& gone : fleet_.signed_off()) {
     add(gone.robot.name, gone.robot.heard).set_elsewhere(true);
@@ -192,25 +174,39 @@ void Marshal::describe(Instant now, View& view) const {
     }
   }
   shown.in_force.assign(replica_.book().orders().begin(), replica_.book().orders().end());
-  if (shown.in_force.empty()) return;
   for (RobotView& seen : view.robots) {
-    const RobotLink* robot = fleet_.find(seen.name);
-    if (robot == nullptr || robot->orders.needs == 0) continue;
-    for (const wire::Order& order : shown.in_force) {
-      if (!orders::selects(order, seen.name) || !is_bound(*robot, order)) continue;
-      const Instant arrived = replica_.arrival(orders::id_of(order)).at;
-      if (state_of(*robot, order) == Answering::OBEYS) {
-        seen.obeys.push_back(orders::id_text(order));
-      } else if (now - arrived > kTimeToObey) {
-        seen.disobeys.push_back(orders::id_text(order));
-      }
-      if (!orders::holds(order) || !robot->orders.held) continue;
-      seen.held_by = orders::id_text(order);
-      // A robot of 0.4.0 only knows that no plans come.
-      if (seen.motion != wire::WAITING) continue;
-      seen.motion = wire::PARKED;
-      seen.held = now - arrived;
+    if (const RobotLink* robot = fleet_.find(seen.name)) describe(now, *robot, seen);
+  }
+}
+
+void Marshal::describe(Instant now, const RobotLink& robot, RobotView& seen) const {
+  const RobotOrders& own = robot.orders;
+  const orders::Book& book = replica_.book();
+  if (own.binding && !own.slowing) {
+    // It may have them from another cluster, or from a relay that is cut off from this one.
+    for (const std::uint64_t number : own.binding->ids()) {
+      const orders::Id id{number};
+      if (book.find(id) == nullptr && !book.is_lifted(id))
+        seen.obeys.push_back(orders::id_text(id));
     }
+  }
+  if (own.needs == 0) return;
+  for (const wire::Order& order : book.orders()) {
+    if (!orders::selects(order, seen.name)) continue;
+    const Answering::State state = state_of(robot, order);
+    if (is_elsewhere(own, order, state)) continue;
+    const Instant arrived = replica_.arrival(orders::id_of(order)).at;
+    if (state == Answering::OBEYS) {
+      seen.obeys.push_back(orders::id_text(order));
+    } else if (now - arrived > kTimeToObey) {
+      seen.disobeys.push_back(orders::id_text(order));
+    }
+    if (!orders::holds(order) || !own.held) continue;
+    seen.held_by = orders::id_text(order);
+    // A robot that is too old only knows that no plans come.
+    if (seen.motion != wire::WAITING) continue;
+    seen.motion = wire::PARKED;
+    seen.held = now - arrived;
   }
 }
 

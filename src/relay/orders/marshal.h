@@ -17,9 +17,8 @@ class Marshal {
   Marshal(Replica& replica, Fleet& fleet, Pool& pool)
       : replica_(replica), fleet_(fleet), pool_(pool) {}
 
-  // These two come before the RobotLink sees the message.
+  // It comes before the RobotLink sees the message.
   void on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat);
-  void on_frame(RobotLink& robot, const wire::Frame& frame);
   void on_news(Instant now, RobotLink& robot, const wire::OrderNews& news);
   void on_offer(Instant now, ServerLink& server, const wire::Offer& offer);
   void on_news(Instant now, ServerLink& server, const wire::OrderNews& news);
@@ -36,6 +35,7 @@ class Marshal {
  private:
   void on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark);
   void review(RobotLink& robot) const;
+  void describe(Instant now, const RobotLink& robot, RobotView& seen) const;
   void serve_all(Instant now, bool hurry);
   [[nodiscard]] wire::OrderReport::Robot::State state_of(const RobotLink& robot,
                                                          const wire::Order& order) const;

@@ -28,12 +28,13 @@ struct RobotOrders : OrderParty {
   bool says_held = false;
   bool slowing = false;
   std::uint64_t fault = 0;
-  std::optional<orders::Position> position;
+  std::optional<wire::OrderMark::Binding> binding;
   // What the book of version `reviewed` has for this robot.
   BookVersion reviewed = 0;
   BookVersion needs = 0;
   bool held_anywhere = false;
   bool held_in_areas = false;
+  bool has_areas = false;
 };
 
 }  // namespace leash::relay

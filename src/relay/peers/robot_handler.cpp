@@ -33,7 +33,6 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
     return true;
   }
   if (!message.has_frame()) return false;
-  parts_.marshal.on_frame(robot, message.frame());
   parts_.counts.add(Event::kFrameReceived);
   if (robot.on_frame(now, *message.mutable_frame())) {
     robot.attached() ? parts_.scheduler.on_frame(now, robot, parts_.overload.is_late(now))

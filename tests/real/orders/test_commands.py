@@ -178,6 +178,7 @@ def test_one_key_gives_many_orders_at_once(make_site):
     (["hold", "--percent", "nan"], "from 0.01 to 100"),
     (["hold", "--area", "1,2,3"], "an area is"),
     (["hold", "--area", "1,2,1,5"], "one line"),
+    (["hold", "--area", "500000,5400000,500009,5400009"], "within 100 km"),
     (["hold", "--site", "north"], "for no site"),
     (["limit", "0", "--all"], "give a hold"),
     (["limit", "inf", "--all"], "a speed above 0"),

@@ -23,6 +23,8 @@
 #include <vector>
 using std::string;
 
+std::map<string, std::atomic<double>> knobs;
+
 double read_clock(clockid_t id) {
   timespec t;
   clock_gettime(id, &t);
@@ -329,7 +331,8 @@ void put_raw(Writer w, double t, const string& encoding, const char* rows, uint3
 void put_odom(Writer w, double t, double x, double v, double turn) {
   nav_msgs_msg_dds__Odometry_ m{header(t), (char*)"base_link"};
   m.pose.pose.position.x = x;
-  m.pose.pose.orientation.w = 1;
+  m.pose.pose.orientation.w = knobs.at("null_turn") ? 0 : 1;
+  m.pose.covariance[0] = knobs.at("pose_variance");
   m.twist.twist.linear.x = v;
   m.twist.twist.angular.z = turn;
   dds_write(w, &m);
@@ -364,7 +367,6 @@ struct Publisher {
 };
 std::mutex mutex;
 std::map<string, Publisher> publishers;
-std::map<string, std::atomic<double>> knobs;
 std::atomic<bool> ending;
 std::atomic<double> told_v, told_w, told_at;
 string format = "rgb8; jpeg compressed bgr8", jpeg;
@@ -389,7 +391,7 @@ void say(Publisher& p, const string& value) {
 
 int main() {
   for (auto name : {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off",
-                    "backdate", "travels", "reads_stamps"})
+                    "backdate", "travels", "reads_stamps", "null_turn", "pose_variance"})
     knobs[name] = 0;
   knobs["raw_rows"] = 720;
   start();

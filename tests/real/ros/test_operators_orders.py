@@ -18,3 +18,23 @@ def test_no_release_on_the_robot_lifts_an_operators_hold(site):
     assert robot.state()["held"]
     desk("lift", order)
     assert robot.drives()
+
+
+def test_odometry_is_no_position_unless_the_config_says_so(site):
+    robot, desk = RosRobot(site), Desk(site)
+    robot.stop_node(), robot.instruct()
+    assert robot.drives()
+    given = desk("hold", "--area=500,500,510,510", "--why", "spill", "--wait")
+    assert given["obeying"] == ["ros"] and robot.rests()
+
+
+def test_a_localiser_that_is_lost_puts_its_robot_in_every_area(site):
+    robot, desk = RosRobot(site, on_map=True), Desk(site)
+    robot.stop_node(), robot.instruct()
+    desk.give("hold", "--area=500,500,510,510")
+    for sign in "null_turn", "pose_variance":
+        assert robot.drives()
+        robot.base.do("set", sign, 9999)
+        assert robot.restraint("operator") and robot.rests()
+        robot.base.do("set", sign, 0)
+    assert robot.drives()

@@ -1,0 +1,60 @@
+"""Only a robot knows where it is, and every answer about an area goes by its word."""
+import json
+import shutil
+
+from rig import get, wait_for
+from rig.orders import Desk, serve, stand
+
+LATE_CAMERA = """
+lag, track = 0.25, [(0, 0.0)]
+def camera(captured):
+    then = max(one for one in track[-50:] + track[:1] if one[0] <= captured)[1]
+    robot.add_frame(captured, jpeg, [then, y, yaw, v, w, number])
+def note(kind, *what, note=note):
+    track.append((leash.now(), x))
+    note(kind, *what)
+"""
+
+
+def with_state(state):
+    return f"camera = lambda captured: robot.add_frame(captured, jpeg, {state})"
+
+
+def test_a_late_camera_takes_a_robot_no_deeper_into_a_held_area(site):
+    Desk(site).give("hold", "--area=1.5,-5,50,5")
+    serve(site, m_s=1.0)
+    robot = site.robot(setup=LATE_CAMERA).drives()
+    assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0"), 30)
+    assert 1 < robot.do("x") < 1.8
+
+
+def test_an_area_counts_the_robots_that_it_binds_and_a_lost_one_has_no_place(site):
+    desk, page = Desk(site), site.watch()
+    serve(site)
+    outside, lost = site.robot(setup=with_state("[x, y]")), site.robot()
+
+    def placed():
+        status, body = get(page, "/robots.json")
+        return status == 200 and [one["name"] for one in json.loads(body) if one["y_m"] == 0]
+    lost.drives()
+    assert wait_for(lambda: placed() == ["robot-1", "robot-2"], 15), placed()
+    lost.do(with_state("[]"))
+    assert wait_for(lambda: placed() == ["robot-1"], 15), placed()
+    given = desk("hold", "--area=500,500,510,510", "--why", "spill", "--wait")
+    assert given["obeying"] == ["robot-2"]
+    assert stand(lost, seconds=0.5)
+    outside.drives()
+
+
+def test_status_names_an_order_that_a_robot_has_from_another_cluster(make_site):
+    old, new = make_site(), make_site()
+    serve(old, "1")
+    robot = old.robot().drives()
+    order = Desk(old).give("model", "nav/1", "--all", "--wait")
+    robot.exit()
+    serve(new, "2")
+    shutil.copytree(robot.log, new.folder / robot.log.name)
+    robot = new.robot()
+    assert wait_for(lambda: f"leash order lift {order} --force" in new.status().stdout, 15)
+    Desk(new)("lift", order, "--force")
+    robot.drives()

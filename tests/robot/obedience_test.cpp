@@ -1,0 +1,84 @@
+// Which of an operator's orders bind a robot.
+#include "robot/obedience.h"
+
+#include <gtest/gtest.h>
+
+#include "rig/piloted.h"
+
+namespace leash::robot {
+namespace {
+
+class Obeying : public testing::Test, protected rig::Piloted {
+ protected:
+  // From x = 0 to 9.
+  void hold_area(std::uint32_t number) {
+    wire::Edition edition;
+    wire::Order& order = *edition.mutable_book()->add_orders();
+    order.mutable_id()->set_number(number);
+    for (const float at : {0.F, -9.F, 9.F, 0.F, 0.F, 9.F}) order.mutable_robots()->add_area(at);
+    wire::OrderNews news;
+    news.add_editions()->set_edition(edition.SerializeAsString());
+    obedience_.on_news(board.now(), news, relay_);
+  }
+
+  bool is_held_at(float x_m, double radius_m = 0) {
+    obedience_.on_fix(board.now(), Fix{{x_m, 0}, radius_m});
+    return set_.strictest().held;
+  }
+
+  [[nodiscard]] wire::OrderMark mark() const {
+    wire::OrderMark mark;
+    obedience_.fill(mark);
+    return mark;
+  }
+
+  orders::Set set_{1};
+  wire::Channel relay_{board.add("relay", wire::Role::kRelay), LinkId{99}};
+  Obedience obedience_{
+      {.restrain = [this](const auto& change) { change(set_); }}, pilot, [](Instant) {}};
+};
+
+TEST_F(Obeying, AnAreaKeepsARobotThatWasNeverClearlyOutside) {
+  EXPECT_FALSE(is_held_at(-0.1));
+  hold_area(1);
+  EXPECT_TRUE(is_held_at(-0.1) && is_held_at(-0.19));
+  EXPECT_FALSE(is_held_at(-0.21) || is_held_at(-0.01));
+  EXPECT_TRUE(is_held_at(0) && is_held_at(-0.19));
+}
+
+TEST_F(Obeying, AnAreaBindsARobotThatMayBeInside) {
+  hold_area(1);
+  EXPECT_FALSE(is_held_at(-1, 0.7));
+  EXPECT_TRUE(mark().has_binding() && mark().binding().ids().empty());
+  EXPECT_TRUE(is_held_at(-1, 1.01));
+  EXPECT_FALSE(is_held_at(-5));
+  obedience_.on_fix(board.now(), {});
+  EXPECT_TRUE(set_.strictest().held);
+  EXPECT_EQ(mark().binding().ids_size(), 1);
+}
+
+TEST_F(Obeying, AMarkStaysSmallUnderManyAreas) {
+  for (std::uint32_t number = 1; number < 50; ++number) hold_area(number);
+  EXPECT_TRUE(mark().binding().more_areas());
+  EXPECT_LT(mark().ByteSizeLong(), 200);
+}
+
+TEST(Whereabouts, GrowByWhatWasCommandedSinceThePositionUntilThatIsTooOld) {
+  const Instant start(10s);
+  Whereabouts robot;
+  EXPECT_FALSE(robot.fix(start));
+  const guard::Report reversing{.command = guard::Command{.velocity = {-1'000'000, 0}}};
+  for (int tick = 1; tick <= 25; ++tick) robot.on_tick(start + tick * kTickPeriod, reversing);
+  const Instant now = start + 500ms;
+  robot.on_position(now, now - 200ms, orders::Position{1, 2});
+  robot.on_position(now, now - 300ms, orders::Position{7, 7});
+  robot.on_position(now, now + 1h, orders::Position{7, 7});
+  EXPECT_EQ(robot.fix(now).value().position.x_m, 1);
+  EXPECT_NEAR(robot.fix(now).value().radius_m, 0.2, 1e-9);
+  EXPECT_FALSE(robot.fix(now + 1900ms));
+  robot.on_position(now, now, orders::position_in(std::array{5e5F, 5.4e6F}));
+  EXPECT_FALSE(robot.fix(now));
+}
+
+}  // namespace
+}  // namespace leash::robot
