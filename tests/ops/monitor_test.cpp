@@ -37,6 +37,7 @@ class OneRobot : public testing::Test {
       robot.set_silent_ms(sighting.silent_ms);
       if (sighting.driven_mm) {
         robot.mutable_telemetry()->set_driven_mm(*sighting.driven_mm);
+        robot.mutable_telemetry()->set_x_m(0);
         robot.mutable_telemetry()->set_ticks(*sighting.driven_mm / 20);
       }
       if (sighting.halted_by) {

@@ -68,6 +68,7 @@ class Scene : public testing::Test {
       if (robot.motion() != wire::DRIVING) return;
       counts.set_fresh_ticks(counts.fresh_ticks() + ticks);
       counts.set_driven_mm(counts.driven_mm() + 20ULL * ticks);
+      counts.set_x_m(0);
     });
     monitor_.update(now_ += 1s, 0, {states_});
     EXPECT_TRUE(monitor_.fleet().troubles.empty() ||
