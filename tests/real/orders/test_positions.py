@@ -43,6 +43,7 @@ def test_an_area_counts_the_robots_that_it_binds_and_a_lost_one_has_no_place(sit
     given = desk("hold", "--area=500,500,510,510", "--why", "spill", "--wait")
     assert given["obeying"] == ["robot-2"]
     assert stand(lost, seconds=0.5)
+    outside.do(with_state("[x, y, yaw, v, w, number]"))
     outside.drives()
 
 
