@@ -1,6 +1,6 @@
 # Only the robot knows where it is
 
-Area: orders. Status: in use.
+Area: orders. Status: current.
 
 **Problem.** The robot's orders, its telemetry, the relay, status and the fleet manager's link each made a position from
 the state that goes to the model. They needed two numbers, or three, or three that were not all zero. None asked whether
