@@ -152,6 +152,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | note | status |
 | --- | --- |
 | [A speed limit at run time, and tasks that chain](speed-limit-and-chains.md) | current |
+| [Only the robot knows where it is](positions.md) | current |
 | [Operators' orders](orders.md) | current |
 | [Restraints have owners, and other computers name what they lift](ros-orders-by-name.md) | current |
 | [Taking orders by VDA 5050](vda5050.md) | current |

@@ -421,21 +421,25 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A delayed task dropped a later one that was queued](older-task-drops-later-queued-task.md) | fixed |
 | [A delayed task replaced a later one whose clock was behind](older-task-replaces-slow-clocks-task.md) | fixed |
 | [A dispatcher's repeats ended a park after a restart](repeated-route-ends-park-after-restart.md) | fixed |
+| [A far area held a robot of 0.4.0 only if that started at the origin](old-robot-at-origin-held-by-far-area.md) | fixed |
 | [A forked child delays the news of a robot's death](forked-child-delays-last-will.md) | fixed |
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
 | [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
 | [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
+| [A late camera took a robot too far into a held area](late-camera-overruns-area-margin.md) | fixed |
 | [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
+| [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
 | [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
 | [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
+| [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
 | [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
 | [A release that the radio delayed lifted a later stop](delayed-release-undoes-later-stop.md) | fixed |
 | [A release that was left running lifted a stop after DDS restarted](release-outlives-new-readers.md) | fixed |
@@ -445,11 +449,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A remote stop node could hide a radio's queue, or be missed for its clock](wrong-clock-hides-stop-nodes-queue.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A repeated stop by hand passed for a dead stop node's successor](hand-stop-waives-dead-scanner.md) | fixed |
 | [A replacement with `"after": null` was refused, and the old task drove on](null-after-drives-on.md) | fixed |
+| [A restart freed a robot on a keeper from an area's hold](reckoned-pose-escapes-area.md) | fixed |
 | [A restart lifted a hold in C++ and Python](restart-lifts-library-hold.md) | fixed |
+| [A restart of the base's driver freed a ROS robot from an area's hold](odometry-reset-escapes-area.md) | fixed |
 | [A restarted base got a jump if odometry had a node of its own](restarted-base-with-separate-odometry.md) | fixed |
 | [A restored backup made the limit zero](restore-zeroes-limit.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
+| [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -497,15 +504,18 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
+| [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
 | [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
+| [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
 | [With a restart and a wrong clock, an older instruction ended a later park](restart-forgets-clock-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [With a restart in the outage, a repeater's older false lifted a later hold](outage-and-restart-lift-later-hold.md) | fixed |
 | [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
 | [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
+| [`--wait` and status counted the wrong robots for an area](two-number-state-is-in-every-area.md) | fixed |
 
 ## Pacing
 
@@ -592,6 +602,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A clean exit that no relay heard was called a death](farewell-unheard.md) | fixed |
 | [A failover reset a local stop's age](failover-resets-stop-age.md) | fixed |
 | [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
+| [A lost robot was shown where it had been, or at the origin, and the page could not find it](lost-position-is-given-as-fresh.md) | fixed |
 | [A model that failed every call, or hung while idle, counted as well](ready-while-failing.md) | fixed |
 | [A parked robot stayed creeping](parked-robot-creeps.md) | fixed |
 | [A pause cut exit() short](pause-cuts-exit-short.md) | fixed |
