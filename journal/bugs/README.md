@@ -353,7 +353,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A sideways speed drove as a turn rate](sideways-speed-drives-as-turn.md) | fixed |
 | [A slot limit that fell wrongly took 1,200 calls to rise](slot-limit-slow-to-rise.md) | fixed |
 | [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
+| [A steered robot drove a slow, noisy path at nearly three times its pace](noisy-waypoints-outrun-their-path.md) | fixed |
+| [A steered robot drove off a waypoint path that was too tight for it](steered-robot-takes-too-tight-waypoints.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
+| [A waypoint path that needed more than `max_turn_rate` was not slowed](waypoints-over-turn-limit-run-wide.md) | fixed |
 | [A waypoint plan's first turn never drove](waypoints-turn-skipped.md) | fixed |
 | [After a failed reload, the new function answered under the old version](failed-reload-keeps-new-function.md) | fixed |
 | [After a reload under the same version, two middle rows could trade plans for a minute](middle-rows-traded.md) | fixed |

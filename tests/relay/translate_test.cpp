@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <initializer_list>
 #include <limits>
 
@@ -185,6 +186,26 @@ TEST(Translate, ASteeredBaseIsNotAskedToTurnOnTheSpot) {
   EXPECT_TRUE(translated(output_of(ModelOutput::VELOCITIES, {0.8F, 1.05F, 0.001F, 0.02F}), robot));
   EXPECT_EQ(translated(output_of(ModelOutput::VELOCITIES, {1, 0, 0.1F, 1}), robot).error().message,
             "step 1 turns on a radius of 0.1 m, and min_turn_radius_m is 0.8");
+}
+
+TEST(Translate, AnArcOfWaypointsIsSlowedToTheTurnRateAndDroppedIfTooTight) {
+  ModelOutput arc = output_of(ModelOutput::WAYPOINTS, {});
+  for (int nth = 1; nth <= 20; ++nth) {  // A radius of 1.5 m, at 0.5 m/s.
+    arc.add_values(static_cast<float>(1.5 * std::sin(nth / 30.0)));
+    arc.add_values(static_cast<float>(1.5 * (1 - std::cos(nth / 30.0))));
+  }
+  wire::Profile robot = usual_robot();
+  EXPECT_EQ(translated(arc, robot).value().slowed(), 0);
+  robot.set_max_turn_rate_urad_s(200'000);
+  const wire::Plan plan = translated(arc, robot).value();
+  EXPECT_NEAR(plan.slowed() * plan.linear_um_s(0), 500'000, 100);
+  EXPECT_THAT(plan.slowed(), testing::AllOf(testing::Gt(1.66), testing::Lt(2.5)));
+  EXPECT_NEAR(1.0 * plan.linear_um_s(0) / plan.angular_urad_s(0), 1.5, 0.03);
+  robot.set_min_radius_um(3'000'000);
+  const Result<wire::Plan> tight = translated(arc, robot);
+  ASSERT_FALSE(tight);
+  EXPECT_EQ(tight.error().message,
+            "the path turns on a radius of 1.49 m, and min_turn_radius_m is 3");
 }
 
 TEST(Translate, NoToleranceLetsASteeredBaseDriveAnotherPath) {

@@ -77,6 +77,17 @@ class Rover {
     return *this;
   }
 
+  Rover& logging_slowing(bool logs) {
+    logs_slowing_ = logs;
+    return *this;
+  }
+
+  Rover& turning(double max_rad_s, double min_radius_m) {
+    limits_.angular.max_per_s = static_cast<std::int32_t>(max_rad_s * 1e6);
+    limits_.min_radius_um = static_cast<std::int32_t>(min_radius_m * 1e6);
+    return *this;
+  }
+
   Drive drive(double metres, Duration longest) {
     for (Duration now{}; now < longest && drive_.along_m < metres; now += kTickPeriod) {
       if (now % loop_.frames_apart == 0ms) leases_.push_back({now, plan()});
@@ -108,6 +119,7 @@ class Rover {
 
   [[nodiscard]] Velocity wanted(Duration now) const {
     const auto& [captured, plan] = leases_.front();
+    if (plan.step_us() == 0) return {};  // It was dropped.
     const auto step = static_cast<int>((now - captured) / Duration(plan.step_us()));
     if (!has_come(leases_.front(), now) || now + kTickPeriod > captured + loop_.expiry ||
         step >= plan.linear_um_s_size()) {
@@ -135,6 +147,8 @@ class Rover {
     wire::Profile robot;
     robot.set_max_speed_um_s(limits_.linear.max_per_s);
     robot.set_max_turn_rate_urad_s(limits_.angular.max_per_s);
+    robot.set_min_radius_um(limits_.min_radius_um);
+    if (logs_slowing_) robot.set_start_margin_us(0);
     wire::Plan steps;
     drive_.plans +=
         translate(output, robot, steps, {to_seconds(loop_.model + kTickPeriod)}) ? 1 : 0;
@@ -147,6 +161,7 @@ class Rover {
   std::uniform_real_distribution<double> noise_;
   std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed): each run must be the same.
   Duration wait_{};
+  bool logs_slowing_ = false;
   guard::Limits limits_;
   std::deque<Lease> leases_;
   Spot place_;
@@ -177,6 +192,47 @@ TEST(Waypoints, TheRobotFollowsACurve) {
         return Spot(0, kRadius) + std::polar(kRadius, along / kRadius - M_PI / 2);
       },
       0.19, 0.19);
+}
+
+Spot round_a_circle(double along) { return Spot(0, 1.5) + std::polar(1.5, along / 1.5 - M_PI / 2); }
+
+TEST(Waypoints, ARobotThatTurnsSlowlyFollowsACurveAtALowerPace) {
+  for (const Loop& loop : loops()) {
+    for (const bool logs : {true, false}) {
+      const Drive drive = Rover(loop, round_a_circle, 0.5, kNoiseM)
+                              .turning(0.2, 0)
+                              .logging_slowing(logs)
+                              .drive(6, 600s);
+      EXPECT_GE(drive.along_m, 6) << loop;
+      EXPECT_LE(drive.most_off_m, 0.19) << loop << ", " << logs;
+    }
+  }
+}
+
+TEST(Waypoints, ASteeredRobotDrivesACurveOnlyIfItCan) {
+  for (const Loop& loop : loops()) {
+    const auto drive = [&](double radius_m) {
+      return Rover(loop, round_a_circle, 0.5, kNoiseM)
+          .turning(1.5, radius_m)
+          .logging_slowing(true)
+          .drive(3, 100s);
+    };
+    EXPECT_GT(drive(1).along_m, 1) << loop;
+    if (loop.horizon < 2s) continue;  // Noise makes some paths of 0.4 m gentle enough.
+    EXPECT_EQ(drive(3).plans, 0) << loop;
+  }
+}
+
+TEST(Waypoints, NoiseAddsNothingToASlowPathsPace) {
+  for (const double radius_m : {0.0, 1.0}) {
+    const Path line = [](double along) { return along; };
+    const Drive drive = Rover({100ms, 500ms, 60ms, 100ms, 2s}, line, 0.05, 0.017)
+                            .turning(1.5, radius_m)
+                            .logging_slowing(true)
+                            .drive(9, 60s);
+    EXPECT_NEAR(drive.along_m, 3, 0.3) << radius_m;
+    EXPECT_GT(drive.plans, 950) << "of 1,000; " << radius_m;
+  }
 }
 
 TEST(Waypoints, TheRobotSidesteps) {

@@ -38,22 +38,43 @@ Result<double> Fit::slowing(std::span<const Steering> steps, Duration each) cons
     const auto [v, w] = steps[nth];
     if (!std::isfinite(v) || !std::isfinite(w)) return fail("step {} holds NaN or infinity", nth);
     const double over = times_the_limit(steps[nth]);
-    const bool reached = static_cast<double>(nth) * to_seconds(each) * times < to_seconds(lease_);
+    const bool reached = is_reached(nth, each, times);
     // A step that never drives matters only if it shows that the whole answer is nonsense.
     const double most = (1 + tolerance_) * (reached ? 1 : wire::kNonsenseTimes);
     if (over > most * (1 + kRounding)) return too_fast(nth, steps[nth], most);
     if (!reached) continue;
     if (over > 1 + kRounding) times = std::max(times, over);
-    const double radius_m = turning_.min_radius_m;
-    // A wider turn leaves the plan's path, so a tolerance that was raised for slowing is not for
-    // it.
-    const double share = std::min<double>(tolerance_, wire::kUsualTolerance) + kRounding;
-    if ((std::abs(w) - share * std::max(std::abs(w), kSlowTurnRadS)) * radius_m > std::abs(v)) {
-      return fail("step {} turns on a radius of {:.3g} m, and min_turn_radius_m is {:g}", nth,
-                  std::abs(v / w), radius_m);
+    if (const Result<> turn = can_turn(steps[nth]); !turn) {
+      return fail("step {} {}", nth, turn.error().message);
     }
   }
   return times;
+}
+
+double Fit::slowing_of_own(std::span<const Steering> steps, Duration each) const {
+  double times = 1;
+  for (std::size_t nth = 0; may_slow_ && nth < steps.size() && is_reached(nth, each, times);
+       ++nth) {
+    const double over = std::min(times_the_limit(steps[nth]), 1.0 + wire::kMaxTolerance);
+    if (over > 1 + kRounding) times = std::max(times, over);
+  }
+  return times;
+}
+
+Result<> Fit::can_turn(Steering step) const {
+  const auto [v, w] = step;
+  const double radius_m = turning_.min_radius_m;
+  // A wider turn leaves the plan's path, so a tolerance that was raised for slowing is not for it.
+  const double share = std::min<double>(tolerance_, wire::kUsualTolerance) + kRounding;
+  if ((std::abs(w) - share * std::max(std::abs(w), kSlowTurnRadS)) * radius_m <= std::abs(v)) {
+    return {};
+  }
+  return fail("turns on a radius of {:.3g} m, and min_turn_radius_m is {:g}", std::abs(v / w),
+              radius_m);
+}
+
+bool Fit::is_reached(std::size_t nth, Duration each, double times) const {
+  return static_cast<double>(nth) * to_seconds(each) * times < to_seconds(lease_);
 }
 
 Velocity Fit::within_limits(Steering step) const {

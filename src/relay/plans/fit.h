@@ -17,12 +17,17 @@ class Fit {
   // How many times slower the plan must run for each step that a lease can reach to be within the
   // limits. At least 1. An error names the step, its value and the limit.
   [[nodiscard]] Result<double> slowing(std::span<const Steering> steps, Duration each) const;
+  // Likewise for steps that the relay chose itself, to follow waypoints, and so are never refused.
+  [[nodiscard]] double slowing_of_own(std::span<const Steering> steps, Duration each) const;
+  // An error, which lacks its subject, if the turn is too tight for a steered base.
+  [[nodiscard]] Result<> can_turn(Steering step) const;
   // The step on its own curve, no faster than the limits.
   [[nodiscard]] Velocity within_limits(Steering step) const;
   [[nodiscard]] bool may_slow() const { return may_slow_; }
   [[nodiscard]] Turning turning() const { return turning_; }
 
  private:
+  [[nodiscard]] bool is_reached(std::size_t nth, Duration each, double times) const;
   [[nodiscard]] double times_the_limit(Steering step) const;
   [[nodiscard]] tl::unexpected<Error> too_fast(std::size_t nth, Steering step, double most) const;
 

@@ -26,12 +26,16 @@ Duration slow_down(Duration step, double times, wire::Plan& plan) {
   return slowed;
 }
 
-void write_steps(std::span<const Steering> steps, Duration each, const Fit& fit, wire::Plan& plan) {
+// The `steps` were made to last as long as `given`, and are slowed to last `each`.
+void write_steps(std::span<const Steering> steps, Duration given, Duration each, const Fit& fit,
+                 wire::Plan& plan) {
+  const double pace = 1.0 * given / each;
   plan.set_step_us(static_cast<std::uint32_t>(each.count()));
   plan.clear_linear_um_s();
   plan.clear_angular_urad_s();
   for (const Steering step : steps) {
-    const Velocity velocity = fit.within_limits(step);
+    const Velocity velocity =
+        fit.within_limits({step.linear_m_s * pace, step.angular_rad_s * pace});
     plan.add_linear_um_s(velocity.linear_um_s);
     plan.add_angular_urad_s(velocity.angular_urad_s);
   }
@@ -45,13 +49,11 @@ Result<> from_velocities(const wire::ModelOutput& output, const Fit& fit, wire::
   }
   const Duration given(output.step_us());
   const Duration each = slow_down(given, TRY(fit.slowing(steps, given)), plan);
-  const double pace = 1.0 * given / each;
-  for (Steering& step : steps) step = {step.linear_m_s * pace, step.angular_rad_s * pace};
-  write_steps(steps, each, fit, plan);
+  write_steps(steps, given, each, fit, plan);
   return {};
 }
 
-// Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
+// Waypoints say nothing of turn rates, so a sharp corner only slows a base that can take it.
 Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::Plan& plan,
                         Onset onset) {
   const Duration given(output.step_us());
@@ -72,6 +74,10 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
         "the robot cannot reach that",
         last.real(), last.imag(), fit.turning().min_radius_m);
   }
+  if (const Result<> turn = fit.can_turn(bend_of(waypoints, to_seconds(given), fit.turning()));
+      !turn) {
+    return fail("the path {}", turn.error().message);
+  }
   const double spread_by =
       fit.may_slow() ? spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s) : 1;
   const Duration apart = slow_down(given, std::max(times, spread_by), plan);
@@ -80,9 +86,17 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
       std::min<std::int64_t>(std::ssize(waypoints) * apart / step, guard::kMaxPlanSteps);
   plan.add_onset(onset.age_s);
   plan.add_onset(onset.robot_m_s);
-  write_steps(pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
-                     fit.turning(), onset.age_s, spread_by > 1 ? onset.age_s : 0),
-              step, fit, plan);
+  const auto steer = [&](double age_s) {
+    return pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
+                  fit.turning(), age_s, spread_by > 1 ? age_s : 0);
+  };
+  std::vector steering = steer(onset.age_s);
+  const auto each = std::chrono::floor<Duration>(step * fit.slowing_of_own(steering, step));
+  if (each > step) {
+    steering = steer(onset.age_s * step / each);  // Less of a slower plan has passed.
+    plan.set_slowed(static_cast<float>(1.0 * apart / given * each / step));
+  }
+  write_steps(steering, step, each, fit, plan);
   return {};
 }
 

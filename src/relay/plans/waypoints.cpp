@@ -26,6 +26,10 @@ constexpr double kShortestWaitS = 0.5;
 constexpr double kSpreadOverS = 1;
 // A path stops if it ends slower than this, or at under a quarter of its top speed.
 constexpr double kStoppingMS = 0.05;
+// With fewer waypoints, one stop or corner would pass for noise.
+constexpr std::size_t kLeastToSmooth = 7;
+// Noise seldom bends a path by over so many times its roughness.
+constexpr double kBendInRoughness = 2;
 
 // How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
 double roughness_m(std::span<const Place> waypoints) {
@@ -45,6 +49,22 @@ Place place_at(std::span<const Place> waypoints, double legs) {
   const auto leg = std::min(static_cast<std::size_t>(legs), waypoints.size() - 1);
   const Place from = leg == 0 ? Place{} : waypoints[leg - 1];
   return from + (waypoints[leg] - from) * (legs - static_cast<double>(leg));
+}
+
+// Over one step, or over as long as the path needs to get further than its noise.
+Place pace_at(std::span<const Place> waypoints, double apart_s, double time_s, double step_s,
+              double rough_m) {
+  const double end_s = apart_s * static_cast<double>(waypoints.size());
+  const auto over = [&](double span_s) {
+    const double from_s = std::max(0.0, std::min(time_s, end_s - span_s));
+    return (place_at(waypoints, (from_s + span_s) / apart_s) -
+            place_at(waypoints, from_s / apart_s)) /
+           span_s;
+  };
+  const double longest_s = std::min(kAheadS, end_s);
+  const double mean_m_s = std::abs(over(longest_s));
+  if (waypoints.size() < kLeastToSmooth || mean_m_s * step_s >= rough_m) return over(step_s);
+  return over(mean_m_s * longest_s > rough_m ? rough_m / mean_m_s : longest_s);
 }
 
 bool stops_within(std::span<const Place> waypoints, double apart_s, double metres) {
@@ -74,8 +94,9 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     return moves_m < kStillM ||
            std::abs(at(to_s) - at(time_s)) < std::min(kStillM, at_that_pace_m / 2);
   };
+  const double rough_m = roughness_m(waypoints);
   // It has gone no further than its noise, and far less than a steady start toward what follows.
-  const double noise_m = std::min(kStillM, kNoiseInRoughness * roughness_m(waypoints));
+  const double noise_m = std::min(kStillM, kNoiseInRoughness * rough_m);
   const auto waits = [&](double step_ends_s) {
     const double time_s = std::min(std::max(step_ends_s, kShortestWaitS), end_s);
     const double to_s = std::min(time_s + kAheadS, end_s);
@@ -91,24 +112,39 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
   double heading = 0;
   for (int i = 0; i < steps; ++i) {
     const double time_s = i * step_s;
-    const Place here = at(time_s);
     if (stays(std::max(0.0, time_s - behind_s)) || waits(time_s + step_s)) continue;
     const Place to_own_axes = std::polar(1.0, -heading);
-    const Place pace = (at(time_s + step_s) - here) / step_s * to_own_axes;
+    const Place pace = pace_at(waypoints, apart_s, time_s, step_s, rough_m) * to_own_axes;
     const Place aim = (at(time_s + kAheadS) - robot) * to_own_axes;
     const double side =
         std::sin(std::clamp(std::arg(aim), -std::numbers::pi / 2, std::numbers::pi / 2));
     const double reach_m = std::max({std::abs(aim), std::abs(pace) * kAheadS, kLeastAimM});
     const double v = drives_round ? std::abs(pace) : std::max(pace.real(), 0.0);
-    const double most_rad_s =
-        steered ? std::min(turning.max_rad_s, v / turning.min_radius_m) : turning.max_rad_s;
-    const double w = std::clamp(2 * std::abs(pace) * side / reach_m, -most_rad_s, most_rad_s);
+    const double wanted_rad_s = 2 * std::abs(pace) * side / reach_m;
+    const double w =
+        steered ? std::clamp(wanted_rad_s, -v / turning.min_radius_m, v / turning.min_radius_m)
+                : wanted_rad_s;
     const double turn = w * std::clamp(time_s + step_s - passed_s, 0.0, step_s);
     robot += std::polar(v * step_s, heading + turn / 2);
     heading += turn;
     plan[i] = {v, w};
   }
   return plan;
+}
+
+Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turning) {
+  const double half_s = std::min(kAheadS, apart_s * static_cast<double>(waypoints.size()) / 2);
+  const Place first = place_at(waypoints, half_s / apart_s);
+  const Place second = place_at(waypoints, 2 * half_s / apart_s) - first;
+  const double turn = std::arg(second * std::conj(first));
+  const double aside_m = std::abs(turn) * std::min(std::abs(first), std::abs(second));
+  const double noise_m =
+      waypoints.size() < kLeastToSmooth ? 0 : kBendInRoughness * roughness_m(waypoints);
+  if (aside_m < std::max(kStillM / 2, noise_m) || first.real() < 0 ||
+      stops_within(waypoints, apart_s, turning.min_radius_m)) {
+    return {};
+  }
+  return {(std::abs(first) + std::abs(second)) / (2 * half_s), turn / half_s};
 }
 
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning) {

@@ -24,10 +24,15 @@ struct Turning {
 };
 
 // The robot is meant to be at `waypoints[i]` after (i + 1) * `apart_s`. Gives `steps` velocities,
-// each for `step_s`. None is backward, or faster than the path at that time. Those before `age_s`
+// each for `step_s`. None is backward, or faster than the path at that time, as far as noise lets
+// that be told. None is too tight for `turning`, but any may turn too fast. Those before `age_s`
 // will not drive. A robot that may be `behind_s` behind the path stays that much later.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
                              double step_s, Turning turning, double age_s, double behind_s = 0);
+
+// The path's mean pace and turn rate, which have nothing to do with where the robot points. Zero if
+// noise could explain its bend, or a steered base has its own rule for such a path.
+Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turning);
 
 // Whether the path stops beside or behind a steered base, which pursue() then brings no nearer.
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning);
