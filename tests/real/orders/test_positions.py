@@ -3,7 +3,7 @@ import json
 import shutil
 
 from rig import get, wait_for
-from rig.orders import Desk, serve, stand
+from rig.orders import Desk, serve
 
 LATE_CAMERA = """
 lag, track = 0.25, [(0, 0.0)]
@@ -31,19 +31,20 @@ def test_a_late_camera_takes_a_robot_no_deeper_into_a_held_area(site):
 def test_an_area_counts_the_robots_that_it_binds_and_a_lost_one_has_no_place(site):
     desk, page = Desk(site), site.watch()
     serve(site)
-    outside, lost = site.robot(setup=with_state("[x, y]")), site.robot()
+    # The model takes no state as short as this, so that robot is parked at first.
+    outside, lost = site.robot(task="", setup=with_state("[x, y]")), site.robot()
 
     def placed():
         status, body = get(page, "/robots.json")
         return status == 200 and [one["name"] for one in json.loads(body) if one["y_m"] == 0]
     lost.drives()
     assert wait_for(lambda: placed() == ["robot-1", "robot-2"], 15), placed()
-    lost.do(with_state("[]"))
+    lost.do("robot.set_instruction('')"), lost.do(with_state("[]"))
     assert wait_for(lambda: placed() == ["robot-1"], 15), placed()
     given = desk("hold", "--area=500,500,510,510", "--why", "spill", "--wait")
     assert given["obeying"] == ["robot-2"]
-    assert stand(lost, seconds=0.5)
-    outside.do(with_state("[x, y, yaw, v, w, number]"))
+    assert given["id"] in lost.do("robot.restraints()")[0]
+    outside.do(with_state("[x, y, yaw, v, w, number]")), outside.do("robot.set_task('go')")
     outside.drives()
 
 
