@@ -219,6 +219,7 @@ class Robot {
   void on_answer(std::function<void(const Answer&)> listener);
   // From now on only `version` may plan, or `fallback` while that is absent or fails. Empty: any.
   // A plan that is driving runs on, but no other version's starts once this has returned.
+  // Throws std::invalid_argument for a name of over 128 bytes, and the last pin then stays.
   void set_model(std::string version, std::string fallback = {});
   // Which radio cell the robot is in, and its bit rate there (0: not known). Relays share a cell's
   // air among the robots that name it. Leash reads this itself from a Wi-Fi card in this computer,

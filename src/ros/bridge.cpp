@@ -100,6 +100,7 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       dispatch_.on_answer(answer, loop_.clock().wall() - (loop_.clock().now() - answer.captured));
     });
   });
+  robot_.on_tasks_change([this] { tell_list_soon(); });
   robot_.on_task_end([this, &loop](const TaskStatus& status) {
     loop.post([this, status] { dispatch_.on_task_end(status); });
   });
@@ -225,6 +226,10 @@ void Bridge::subscribe_to_orders(Session& session) {
 
 void Bridge::tell_status(const std::string& json) {
   if (session()) session()->status.say(json);
+  tell_list_soon();
+}
+
+void Bridge::tell_list_soon() {
   if (!std::exchange(list_is_due_, true)) list_timer_.set(loop_.clock().now() + kListDelay);
 }
 

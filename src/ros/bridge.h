@@ -53,6 +53,7 @@ class Bridge {
   void subscribe_to_sensors(Participant& dds);
   void subscribe_to_orders(Session& session);
   void tell_status(const std::string& json);
+  void tell_list_soon();
   void tell_list();
   void on_image(Camera& camera, WallTime stamp, Result<host::Picture> picture);
   void on_odometry(WallTime stamp, const BaseState& state);

@@ -65,7 +65,9 @@ Result<Json> parse_radio(std::string_view text) {
 Result<robot::Pin> parse_pin(std::string_view text) {
   const Json message = TRY(parse_object(text));
   TRY(check_keys(message, kPinKeys));
-  return robot::Pin{message.value("version", ""), message.value("fallback", "")};
+  robot::Pin pin{message.value("version", ""), message.value("fallback", "")};
+  TRY(host::check_pin(pin));
+  return pin;
 }
 
 // Of a message that is too large, only the keys that say which task it is, and of what kind.
@@ -152,8 +154,22 @@ Dispatch::Dispatch(host::DeployedRobot& robot, Orders& orders, Publish status, P
       answers_(std::move(answers)),
       warn_(std::move(warn)) {}
 
+// No task may follow one from before the fleet manager's order.
+std::optional<std::string> Dispatch::last_id() const {
+  return robot_.tasks().fleet_orders().begun == orders_seen_ ? last_id_ : std::nullopt;
+}
+
+// It comes before the rules are asked, so the robot refuses a task if they have missed an order.
+void Dispatch::look_at_fleet_orders() {
+  const std::uint64_t begun = robot_.tasks().fleet_orders().begun;
+  last_id_ = last_id();
+  orders_seen_ = begun;
+}
+
 void Dispatch::on_instruction(const Origin& origin, const std::string& text) {
-  if (!orders_.on_instruction(origin, text)) return;
+  look_at_fleet_orders();
+  const bool only_parks = text.size() > wire::kMaxInstructionBytes;
+  if (!orders_.on_instruction(origin, only_parks ? "" : text)) return;
   std::ignore = add({.instruction = text}, &host::DeployedRobot::set_task);  // The robot warns.
 }
 
@@ -167,9 +183,13 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   }
   const bool is_new = !known_.contains(id);
   const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
-  const Result<> fresh =
-      orders_.on_task(origin, is_new && !id.empty() ? start_in(id, message) : std::nullopt,
-                      {replaces_in(message), parks});
+  const std::optional<Word> start = is_new && !id.empty() ? start_in(id, message) : std::nullopt;
+  look_at_fleet_orders();
+  const auto before = known_.find(last_id_.value_or(""));
+  const RouteStart route = start || before == known_.end()
+                               ? RouteStart{origin.publisher, start.value_or(0)}
+                               : before->second.route;
+  const Result<> fresh = orders_.on_task(origin, start, {replaces_in(message), parks});
   const bool is_old = !fresh;
   const bool overtaken = is_old && !parks;
   bool replaces = !overtaken && may_replace_all(id, message);
@@ -178,10 +198,12 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   // A park is obeyed however old it is, but then no task may follow it.
   if (is_old && parks) last_id_.reset();
   replaces |= parks && !obeyed;
+  const bool created = is_new && known_.contains(id);
+  if (created) known_[id].route = route;
   using enum ChoiceTopic::Effect;
   if (replaces) {
     orders_.on_effect(origin, !obeyed || parks ? kParks : kReplaces);
-  } else if (obeyed && is_new) {
+  } else if (created) {
     orders_.on_effect(origin, kAdds);
   }
   if (obeyed) return;
@@ -214,8 +236,22 @@ Result<> Dispatch::obey(const std::string& id, const Json& message) {
   }
   TRY(check_keys(message, kTaskKeys));
   if (message.value("priority", 0.0) < 0) return fail("priority must be 0 or more");
+  if (!message.contains("instruction")) {
+    if (const std::optional<Known> step = find_fleets(id)) return change(id, *step, message);
+  }
   const auto known = known_.find(id);
   return known == known_.end() ? create(id, message) : change(id, known->second, message);
+}
+
+std::optional<Dispatch::Known> Dispatch::find_fleets(const std::string& id) const {
+  const TaskStatus task = robot_.tasks().status(robot_.tasks().named(id));
+  if (!is_fleets(task)) return std::nullopt;
+  return Known{task.id, std::max(task.state, TaskState::kQueued), task.reason};
+}
+
+// Of the bridge's own tasks, `ids_` lacks only those that were refused or have no name.
+bool Dispatch::is_fleets(const TaskStatus& task) const {
+  return !ids_.contains(task.id) && !task.name.empty() && task.state != TaskState::kRefused;
 }
 
 Result<> Dispatch::create(const std::string& id, const Json& message) {
@@ -224,6 +260,10 @@ Result<> Dispatch::create(const std::string& id, const Json& message) {
   }
   if (message.contains("finish") || message.contains("cancel")) {
     return fail("finish and cancel cannot go with an instruction");
+  }
+  if (is_blank(message["instruction"]) &&
+      (message.value("first", false) || message.contains("after"))) {
+    return fail("an empty instruction cannot go with first or after, so the robot parks");
   }
   Add how = &host::DeployedRobot::set_task;
   if (message.value("first", false)) {
@@ -279,18 +319,20 @@ Result<> Dispatch::change(const std::string& id, const Known& task, const Json& 
 Result<> Dispatch::add(host::Task task, Add how) {
   const std::string id = task.name;
   const bool parks = task.instruction.empty();
+  if (!parks) task.orders_seen = orders_seen_;
   const TaskStatus status = robot_.tasks().status((robot_.*how)(std::move(task)));
   const bool urgent = how == &host::DeployedRobot::insert_task;
   if (how == &host::DeployedRobot::set_task) last_id_.reset();
   if (status.state == TaskState::kRefused) return fail("{}", status.reason);
   if (!urgent || !last_id_) last_id_ = id;
   ids_[status.id] = id;
-  if (!id.empty()) known_[id] = {status.id};
+  if (!id.empty()) known_[id] = {.in_robot = status.id, .parks = parks};
   if (!parks) tell(id, {status.id});
   return {};
 }
 
 void Dispatch::on_task_end(const TaskStatus& status) {
+  if (is_fleets(status)) return tell(status.name, {status.id, status.state, status.reason});
   const auto id = ids_.find(status.id);
   if (id == ids_.end()) return;
   tell(id->second, {status.id, status.state, status.reason});
@@ -298,6 +340,9 @@ void Dispatch::on_task_end(const TaskStatus& status) {
   if (const auto known = known_.find(id->second); known != known_.end()) {
     known->second.state = status.state;
     known->second.why = status.reason;
+    if (!known->second.parks && status.state != TaskState::kDropped) {
+      orders_.on_task_end(known->second.route);
+    }
   }
   ended_.push_back(status.id);
   if (ended_.size() <= host::Tasks::kEndsRemembered) return;
@@ -321,7 +366,8 @@ std::string Dispatch::list() const {
     tasks.push_back({{"id", task->name}, {"priority", task->priority}});
     if (tasks.size() == 1) tasks.back()["instruction"] = task->instruction;
   }
-  return dump({{"boot", boot_}, {"tasks", tasks}, {"last", last_id_ ? Json(*last_id_) : Json()}});
+  const std::optional<std::string> last = last_id();
+  return dump({{"boot", boot_}, {"tasks", tasks}, {"last", last ? Json(*last) : Json()}});
 }
 
 std::vector<std::string> Dispatch::recap() const {
@@ -358,9 +404,7 @@ void Dispatch::on_radio(const std::string& json) {
 }
 
 void Dispatch::on_answer(const host::Answer& answer, WallTime captured) {
-  const auto id = ids_.find(answer.task);
-  if (id == ids_.end()) return;
-  answers_(dump({{"id", id->second},
+  answers_(dump({{"id", answer.task_name},
                  {"captured_s", to_seconds(captured.time_since_epoch())},
                  {"model_version", answer.model_version},
                  {"values", answer.values},

@@ -51,10 +51,16 @@ class Dispatch {
     // Hashes of its first message: of what it is to do, and of the whole.
     std::uint64_t goal = 0;
     std::uint64_t message = 0;
+    RouteStart route;
+    bool parks = false;
   };
   using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
   [[nodiscard]] bool may_replace_all(const std::string& id, const nlohmann::json& message) const;
+  void look_at_fleet_orders();
+  [[nodiscard]] std::optional<std::string> last_id() const;
+  [[nodiscard]] std::optional<Known> find_fleets(const std::string& id) const;
+  [[nodiscard]] bool is_fleets(const TaskStatus& task) const;
   Result<> obey(const std::string& id, const nlohmann::json& message);
   Result<> create(const std::string& id, const nlohmann::json& message);
   Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
@@ -69,6 +75,7 @@ class Dispatch {
   Publish answers_;
   io::Warn warn_;
   std::optional<std::string> last_id_;  // Of the route.
+  std::uint64_t orders_seen_ = 0;       // As in host::Task, when the last message came.
   boost::circular_buffer<std::string> told_{kStatusesKept};
   // Every task that is open, and the last that have ended, for a dispatcher that asks again.
   std::map<std::string, Known> known_;

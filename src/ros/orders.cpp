@@ -65,6 +65,7 @@ void Orders::obey(const std::function<void(Instant)>& event) {
   const std::lock_guard lock(mutex_);
   const Instant now = read_clocks();
   const bool was_catching_up = verdict_.catching_up;
+  rules_->on_fleet_orders(now, robot_.tasks().fleet_orders().begun);
   std::vector<bool> marked;
   // This comes first, so that the robot is never let go without what it sets.
   robot_.restraints().change([&](orders::Set& /*set*/) {
@@ -162,6 +163,10 @@ void Orders::on_limit(const Origin& origin, double m_s) {
   });
 }
 
+bool Orders::is_idle() const {
+  return robot_.tasks().fleet_orders().over && robot_.tasks().head().task == nullptr;
+}
+
 bool Orders::on_instruction(const Origin& origin, std::string_view text) {
   const bool idle = is_idle();
   ChoiceTopic::Verdict verdict{};
@@ -187,12 +192,16 @@ Result<> Orders::on_task(const Origin& origin, std::optional<Word> start, Rules:
   return fail(
       "it may have been sent before a park, or before another instruction or task; if it is still "
       "wanted, give it again {}",
-      origin.other_computer ? "as one that " + how_to_replace("tasks_id")
-                            : "in a few seconds with a new id");
+      origin.other_computer || !claim.replaces.empty() ? "as one that " + how_to_replace("tasks_id")
+                                                       : "in a few seconds with a new id");
 }
 
 void Orders::on_effect(const Origin& origin, ChoiceTopic::Effect effect) {
   obey([&](Instant now) { rules_->on_effect(now, origin, effect); });
+}
+
+void Orders::on_task_end(const RouteStart& route) {
+  obey([&](Instant) { rules_->on_task_end(route); });
 }
 
 std::optional<std::string> Orders::on_pin(const Origin& origin, const std::string& json,

@@ -42,6 +42,7 @@ class Orders {
   bool on_instruction(const Origin& origin, std::string_view text);
   Result<> on_task(const Origin& origin, std::optional<Word> start, Rules::Claim claim);
   void on_effect(const Origin& origin, ChoiceTopic::Effect effect);
+  void on_task_end(const RouteStart& route);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json,
                                     const std::string& replaces);
   void on_refused_pin(const Origin& origin, const std::string& json);
@@ -62,7 +63,7 @@ class Orders {
   void obey(const std::function<void(Instant)>& event);
   // Gives the time, and tells the rules what the wall clock says.
   Instant read_clocks();
-  [[nodiscard]] bool is_idle() const { return robot_.tasks().head().task == nullptr; }
+  [[nodiscard]] bool is_idle() const;
   void tell_base();
   [[nodiscard]] std::string how_to_replace(std::string_view key) const;
   void warn_of_stricter(Instant now, const std::string& topic);

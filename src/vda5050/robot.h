@@ -44,10 +44,12 @@ class Robot {
  public:
   virtual ~Robot() = default;
 
-  // As Tasks::follow().
-  virtual TaskId follow(TaskId after, std::string name, std::string instruction) = 0;
-  virtual void finish(TaskId task) = 0;
-  virtual void cancel(TaskId task) = 0;
+  // These are as in host::Tasks.
+  virtual void begin_order() = 0;
+  virtual TaskId follow(std::string name, std::string instruction) = 0;
+  virtual void finish_step(std::string reason) = 0;
+  virtual void end_order(const std::string& reason) = 0;
+  virtual std::optional<std::string> why_order_is_over() = 0;
   virtual TaskStatus status(TaskId task) = 0;
   virtual bool has_tasks() = 0;
   // These two touch only the fleet manager's own restraints.

@@ -94,6 +94,7 @@ std::optional<Problem> Route::check_start(const Order& order, const Facts& facts
 
 void Route::take(Order order) {
   std::vector<Node> nodes = std::exchange(order.nodes, {});
+  const bool was_active = is_active();
   if (order.id != order_.id) {
     last_ = std::move(nodes[0]);
     ended_.clear();
@@ -111,15 +112,20 @@ void Route::take(Order order) {
   }
   std::move(nodes.begin() + 1, nodes.end(), std::back_inserter(ahead_));
   order_ = std::move(order);
+  if (!was_active && is_active()) robot_.begin_order();
 }
 
 void Route::cancel() {
-  robot_.cancel(std::exchange(task_, {}));
+  robot_.end_order("the fleet manager cancelled its order");
   cancelled_ = true;
 }
 
 void Route::clear_if_cancelled() {
   if (!cancelled_) return;
+  if (step_ == Step::kActing) {
+    const TaskStatus task = robot_.status(task_);
+    if (task.state == TaskState::kDone) end_action(Progress::kFinished, task.reason);
+  }
   const std::string why = "the order was cancelled";
   while (!last_.actions.empty()) end_action(Progress::kFailed, why);
   for (Node& node : std::exchange(ahead_, {})) {
@@ -198,17 +204,20 @@ bool Route::traverse(const Pose& pose) {
 bool Route::begin_step(const Facts& facts) {
   const bool acts = !last_.actions.empty();
   const bool drives = !acts && !ahead_.empty() && ahead_.front().released;
-  if (!drives) robot_.finish(task_);  // So that the plan which is driving ends.
-  if (!acts && !drives) {
-    task_ = {};
+  // So that the plan which is driving ends.
+  if (!drives) robot_.finish_step("the robot reached the node");
+  if (!is_active()) {
+    robot_.end_order("the order is finished");
     return false;
   }
+  if (const auto why = robot_.why_order_is_over()) return give_up(*why);
+  if (!acts && !drives) return false;
   step_ = acts ? Step::kActing : Step::kDriving;
   give_up_at_ = kNever;
   began_ = facts.last_pose.value_or(Pose{});
   robot_.set_limit(slowest_edge(facts));
   const std::string& id = acts ? last_.actions.front().id : ahead_.front().id;
-  task_ = robot_.follow(task_, shorten(order_.id + "/" + id, wire::kMaxNameBytes),
+  task_ = robot_.follow(shorten(order_.id + "/" + id, wire::kMaxNameBytes),
                         acts ? last_.actions.front().instruction : ahead_.front().instruction);
   return true;
 }
@@ -224,7 +233,7 @@ void Route::note_end(Action action, Progress progress, const std::string& result
 }
 
 bool Route::give_up(const std::string& why) {
-  robot_.cancel(task_);
+  robot_.end_order("the fleet manager's order can go no further: " + why);
   dead_end_ = why;
   if (step_ == Step::kActing) end_action(Progress::kFailed, why);
   return true;

@@ -74,7 +74,7 @@ class Route {
   std::deque<Node> ahead_;
   std::deque<ActionState> ended_;
   Step step_ = Step::kNone;
-  TaskId task_{};                 // The last that was given, until the robot runs out of work.
+  TaskId task_{};                 // The last step's.
   Instant give_up_at_ = kNever;   // Once the task is done, but the node is not reached.
   Pose began_;                    // The step,
   Pose before_;                   // and the last call of advance().

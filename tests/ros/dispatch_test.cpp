@@ -1,3 +1,4 @@
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "ros/bridge_fixture.h"
@@ -309,6 +310,45 @@ TEST_F(DispatchBridgeTest, ACancelCountsThoughItRepeatsTheInstruction) {
   ASSERT_TRUE(reaches(0.5));
   give(R"({"id": "a", "instruction": "to aisle 1", "cancel": true})");
   EXPECT_TRUE(becomes("a", "cancelled") && reaches(0));
+}
+
+TEST_F(DispatchBridgeTest, ARouteThatIsRepeatedRunsNoCancelledTaskAfterARestart) {
+  const std::string route[] = {R"({"id": "p", "instruction": ""})",
+                               R"({"id": "b", "after": "p", "instruction": "to dock 2"})"};
+  begin();
+  for (const std::string& message : route) give(message);
+  ASSERT_TRUE(reaches(0.5));
+  give(R"({"id": "b", "cancel": true})");
+  ASSERT_TRUE(becomes("b", "cancelled"));
+  finish();
+  start();
+  EXPECT_TRUE(eventually([&] {
+    for (const std::string& message : route) give(message);
+    return std::ranges::count_if(statuses.all(), [](const nlohmann::json& status) {
+             return status["id"] == "b" && status["state"] == "refused";
+           }) > 3;
+  }));
+  EXPECT_TRUE(lists_in_order({}));
+}
+
+TEST_F(DispatchBridgeTest, ARefusalThatParksSaysSo) {
+  begin();
+  EXPECT_THAT(refusal_of(R"({"id": "b", "first": true, "instruction": ""})"),
+              testing::EndsWith("so the robot parks"));
+}
+
+TEST_F(DispatchBridgeTest, APinThatIsTooLongIsNotSavedInPlaceOfTheLast) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  peer.text(topic("leash/model"), R"({"version": "v2"})", Offer::kLatched);
+  ASSERT_TRUE(reaches(0));
+  test::Peer person(domain());
+  const std::string version(129, 'v');
+  person.text(topic("leash/model"), nlohmann::json{{"version", version}}.dump(), Offer::kLatched);
+  ASSERT_TRUE(says("over the limit of 128"));
+  finish();
+  const auto note = nlohmann::json::parse(std::ifstream(site.folder() / "log/ros_publishers.json"));
+  EXPECT_EQ(note["pin"], R"({"version": "v2"})");
 }
 
 TEST_F(DispatchBridgeTest, ASlowSubscriberHearsEveryEndOfALongRoute) {

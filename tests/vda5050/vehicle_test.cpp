@@ -295,6 +295,55 @@ TEST_F(VehicleTest, NoStepOutlivesAParkByTheRobotsSoftware) {
   EXPECT_EQ(errors(), "orderStuck");
 }
 
+TEST_F(VehicleTest, NoUpdateOutlivesAParkAtTheEndOfTheBase) {
+  send(line("a", 0, 0, 1, 2));
+  ASSERT_NE(task(), "");
+  move_to(10);
+  ASSERT_TRUE(tasks.replace({TaskId{100}}));
+  send(line("a", 1, 1, 2, 2));  // Before the vehicle has heard of the park.
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(errors(), "orderStuck");
+  send(instant("cancelOrder", "c"));
+  send(line("b", 0, 1, 2, 2));
+  EXPECT_NE(task(), "");
+}
+
+TEST(Vehicle, ATaskThatIsInsertedOnArrivalLeavesNoStepBehind) {
+  struct Racing : Floor {
+    TaskStatus status(TaskId id) override {
+      TaskStatus seen = tasks.status(id);
+      if (std::exchange(inserts, false)) std::ignore = tasks.insert({TaskId{100}, "give way"});
+      return seen;
+    }
+    bool inserts = false;
+  } floor;
+  floor.send(line("a", 0, 0, 1, 1));
+  floor.inserts = true;
+  floor.move_to(10);
+  EXPECT_EQ(floor.state["lastNodeId"], "n1");
+  EXPECT_TRUE(floor.tasks.finish(TaskId{100}));
+  EXPECT_EQ(floor.task(), "");
+}
+
+TEST_F(VehicleTest, ACancellationSaysWhoseItIsAndFailsNoActionThatWasDone) {
+  Json order = line("a", 0, 0, 0, 0);
+  order["nodes"][0]["actions"] = {pick("p"), pick("q")};
+  send(order);
+  say_done();
+  send(instant("cancelOrder", "c"));
+  EXPECT_EQ(actions(), "FINISHED FAILED FINISHED");
+  send(line("b", 0, 0, 1, 1));
+  send(instant("cancelOrder", "d"));
+  EXPECT_EQ(tasks.status(tasks.named("b/n1")).reason, "the fleet manager cancelled its order");
+}
+
+TEST_F(VehicleTest, ATaskWhoseGiverHadNotSeenTheOrderIsRefused) {
+  const std::uint64_t seen = tasks.fleet_orders().begun;
+  send(line("a", 0, 0, 1, 1));
+  EXPECT_FALSE(tasks.insert({.id = TaskId{100}, .instruction = "go", .orders_seen = seen}));
+  EXPECT_TRUE(tasks.insert({.id = TaskId{101}, .instruction = "go", .orders_seen = seen + 1}));
+}
+
 TEST_F(VehicleTest, TheRobotsOwnTasksComeFirst) {
   ASSERT_TRUE(tasks.replace({TaskId{100}, "charge"}));
   send(line("a", 0, 0, 1, 1));

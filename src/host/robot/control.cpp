@@ -155,12 +155,7 @@ void Control::follow_tasks() {
 
 void Control::set_pin(robot::Pin pin, std::uint32_t pins) {
   if (pin.version.empty()) pin.fallback.clear();
-  if (std::max(pin.version.size(), pin.fallback.size()) > wire::kMaxNameBytes) {
-    warn_(fmt::format("a model version is over the limit of {} bytes, so the pin stays",
-                      wire::kMaxNameBytes));
-  } else {
-    options_.pin = std::move(pin);
-  }
+  options_.pin = std::move(pin);
   pins_ = std::max(pins_, pins);
   if (robot_) enter([this](Instant now, robot::Robot&) { tell_pin(now); });
 }

@@ -34,6 +34,14 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
 
 }  // namespace
 
+Result<> check_pin(const robot::Pin& pin) {
+  const std::size_t bytes = std::max(pin.version.size(), pin.fallback.size());
+  if (bytes <= wire::kMaxNameBytes) return {};
+  return fail(
+      "a model version of {} bytes is over the limit of {}; give the name that its servers report",
+      bytes, wire::kMaxNameBytes);
+}
+
 DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBase& base,
                              const Voice& voice)
     : loop_(loop),
@@ -149,9 +157,17 @@ bool DeployedRobot::clean(const std::string& camera, Instant captured, Picture& 
   return whole.value_or(false);
 }
 
-TaskId DeployedRobot::follow_task(TaskId after, Task task) {
-  return add(std::move(task),
-             [after](Tasks& tasks, Task next) { return tasks.follow(after, std::move(next)); });
+void DeployedRobot::begin_order() {
+  host_.tasks().begin_order();
+  follow_tasks();
+}
+
+void DeployedRobot::finish_step(std::string reason) {
+  if (host_.tasks().finish_step(std::move(reason))) follow_tasks();
+}
+
+void DeployedRobot::end_order(const std::string& reason) {
+  if (host_.tasks().end_order(reason)) follow_tasks();
 }
 
 TaskId DeployedRobot::add(Task task, const std::function<Result<>(Tasks&, Task)>& how) {
@@ -179,12 +195,17 @@ void DeployedRobot::set_priority(TaskId id, double priority) {
 }
 
 void DeployedRobot::follow_tasks() {
-  loop_.post([this] { host_.control()->follow_tasks(); });
+  loop_.post([this] {
+    host_.control()->follow_tasks();
+    if (change_listener_) change_listener_();
+  });
 }
 
 // The tick thread hears of it at once, so no plan starts while the loop has yet to.
 void DeployedRobot::set_model(std::string version, std::string fallback) {
   const robot::Pin pin{std::move(version), std::move(fallback)};
+  if (const Result<> fits = check_pin(pin); !fits)
+    throw std::invalid_argument(fits.error().message);
   const std::lock_guard lock(pin_mutex_);
   if (std::exchange(pin_, pin) == pin) return;
   loop_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });

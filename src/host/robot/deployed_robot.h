@@ -35,6 +35,8 @@ struct Picture {
   [[nodiscard]] std::size_t bytes() const { return raw ? raw->bytes.size() : jpeg.size(); }
 };
 
+Result<> check_pin(const robot::Pin& pin);
+
 // One thread runs the loop. Any thread may make the other calls, which return at once.
 class DeployedRobot {
  public:
@@ -61,11 +63,15 @@ class DeployedRobot {
   TaskId set_task(Task task) { return add(std::move(task), &Tasks::replace); }
   TaskId queue_task(Task task) { return add(std::move(task), &Tasks::queue); }
   TaskId insert_task(Task task) { return add(std::move(task), &Tasks::insert); }
-  TaskId follow_task(TaskId after, Task task);
+  TaskId follow_task(Task task) { return add(std::move(task), &Tasks::follow); }
+  void begin_order();
+  void finish_step(std::string reason);
+  void end_order(const std::string& reason);
   bool cancel_task(TaskId id);
   [[nodiscard]] const Tasks& tasks() { return host_.tasks(); }
   void finish_task(TaskId id);
   void set_priority(TaskId id, double priority);
+  // Throws std::invalid_argument if check_pin() fails.
   void set_model(std::string version, std::string fallback);
   // As in Control. From then on, what Linux says of its Wi-Fi is ignored.
   void set_radio(std::string cell, double mbit_s);
@@ -78,7 +84,9 @@ class DeployedRobot {
   void on_answer(std::function<void(const Answer&)> listener);
   // On the same thread. It misses none.
   void on_task_end(std::function<void(const TaskStatus&)> listener);
-  // True once both have heard all that there is. As Outlet::drain_while_moving().
+  // Only for the loop's thread, on which `listener` follows each call that may change the tasks.
+  void on_tasks_change(std::function<void()> listener) { change_listener_ = std::move(listener); }
+  // True once the first two have heard all that there is. As Outlet::drain_while_moving().
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
   void abandon_listeners() { outlet_.abandon(); }
 
@@ -137,6 +145,7 @@ class DeployedRobot {
   bool told_radio_ = false;
   std::jthread wifi_;
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
+  std::function<void()> change_listener_;
   std::function<void(const Answer&)> answer_listener_;  // Only the outlet's thread touches these.
   std::function<void(const TaskStatus&)> end_listener_;
   Outlet outlet_;                   // Last, since a listener may call any of the above.

@@ -122,12 +122,15 @@ class FleetLink::Running final : vda5050::Robot {
                             settings_.broker.url, why));
   }
 
-  TaskId follow(TaskId after, std::string name, std::string instruction) override {
-    return robot_.follow_task(after,
-                              {.instruction = std::move(instruction), .name = std::move(name)});
+  void begin_order() override { robot_.begin_order(); }
+  TaskId follow(std::string name, std::string instruction) override {
+    return robot_.follow_task({.instruction = std::move(instruction), .name = std::move(name)});
   }
-  void finish(TaskId task) override { robot_.finish_task(task); }
-  void cancel(TaskId task) override { robot_.cancel_task(task); }
+  void finish_step(std::string reason) override { robot_.finish_step(std::move(reason)); }
+  void end_order(const std::string& reason) override { robot_.end_order(reason); }
+  std::optional<std::string> why_order_is_over() override {
+    return robot_.tasks().fleet_orders().over;
+  }
   TaskStatus status(TaskId task) override { return robot_.tasks().status(task); }
   bool has_tasks() override { return robot_.tasks().head().task != nullptr; }
   void warn(const std::string& sentence) override { warnings_.say(clock_.now(), sentence); }

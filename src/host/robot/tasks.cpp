@@ -50,7 +50,8 @@ Result<> Tasks::replace(Task task) {
   const std::lock_guard lock(mutex_);
   drop_all("another task replaced it");
   ++cuts_;
-  to_follow_ = {};
+  orders_.over = task.instruction.empty() ? "the robot's software parked the robot"
+                                          : "another task replaced it";
   route_broken_ = !checked && !task.instruction.empty();
   if (!task.instruction.empty()) return add(std::move(task), checked, true, "the robot parks");
   end({task.id, TaskState::kDone, "an empty instruction only parks the robot", task.name});
@@ -73,35 +74,49 @@ Result<> Tasks::insert(Task task) {
   return add(std::move(task), checked, true, "the other tasks go on").map([this] { ++cuts_; });
 }
 
-Result<> Tasks::follow(TaskId after, Task task) {
-  Result<> checked = check(task);
+void Tasks::begin_order() {
   const std::lock_guard lock(mutex_);
-  if (after != TaskId{} && after != to_follow_) checked = fail("the task before it was withdrawn");
-  return add(std::move(task), checked, false, "the route ends before this one").map([&] {
-    to_follow_ = open_.back()->id;
-    if (const auto before = find(open_, after); before != open_.end()) {
-      before->swap(open_.back());
-      remove(open_.end() - 1, TaskState::kDone, "the route goes on");
-    }
+  if (open_.empty()) {
+    orders_ = {orders_.begun + 1, std::nullopt};
+  } else {
+    orders_.over = "the robot is on a task from its own software";
+  }
+}
+
+Result<> Tasks::follow(Task step) {
+  Result<> checked = check(step);
+  const std::lock_guard lock(mutex_);
+  if (orders_.over) checked = fail("{}", *orders_.over);
+  return add(std::move(step), checked, false, "the route ends before this one").map([&] {
+    const auto before = find(open_, std::exchange(step_, open_.back()->id));
+    if (before == open_.end()) return;
+    before->swap(open_.back());
+    remove(open_.end() - 1, TaskState::kDone, "the route goes on");
   });
+}
+
+bool Tasks::finish_step(std::string reason) {
+  const std::lock_guard lock(mutex_);
+  return take_out(step_, TaskState::kDone, std::move(reason));
+}
+
+bool Tasks::end_order(const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  orders_.over = reason;
+  return take_out(step_, TaskState::kCancelled, reason);
 }
 
 bool Tasks::finish(TaskId id, std::string reason) {
   const std::lock_guard lock(mutex_);
-  if (open_.empty() || open_.front()->id != id) return false;
-  remove(open_.begin(), TaskState::kDone, std::move(reason));
-  // The last task's plan must not drive on into one that is queued a moment later.
-  if (open_.empty()) ++cuts_;
-  return true;
+  return !open_.empty() && open_.front()->id == id &&
+         take_out(id, TaskState::kDone, std::move(reason));
 }
 
 bool Tasks::cancel(TaskId id) {
+  const std::string reason = "the robot's software cancelled it";
   const std::lock_guard lock(mutex_);
-  const auto task = find(open_, id);
-  if (task == open_.end()) return false;
-  if (task == open_.begin()) ++cuts_;
-  if (id == to_follow_) to_follow_ = {};
-  remove(task, TaskState::kCancelled, "the robot's software cancelled it");
+  if (!take_out(id, TaskState::kCancelled, reason)) return false;
+  if (id == step_) orders_.over = reason;
   return true;
 }
 
@@ -134,6 +149,11 @@ Tasks::List Tasks::open() const {
   return open_;
 }
 
+Tasks::FleetOrders Tasks::fleet_orders() const {
+  const std::lock_guard lock(mutex_);
+  return orders_;
+}
+
 TaskStatus Tasks::status(TaskId id) const {
   const std::lock_guard lock(mutex_);
   if (const auto task = find(open_, id); task != open_.end()) {
@@ -156,6 +176,9 @@ TaskId Tasks::named(const std::string& name) const {
 
 Result<> Tasks::check_room(const Task& task) const {
   if (closed_) return fail("the robot has shut down");
+  if (task.orders_seen && task.orders_seen != orders_.begun) {
+    return fail("the fleet manager has given a later order");
+  }
   if (open_.size() > kMaxQueued) return fail("{} instructions are queued already", kMaxQueued);
   if (goal_bytes_ + task.goal_image.size() <= kMaxQueuedGoalBytes) return {};
   return fail("{} MiB of goal images are queued already", kMaxQueuedGoalBytes >> 20);
@@ -177,6 +200,15 @@ void Tasks::remove(const List::iterator& task, TaskState state, std::string reas
   goal_bytes_ -= (*task)->goal_image.size();
   end({(*task)->id, state, std::move(reason), (*task)->name});
   open_.erase(task);
+}
+
+bool Tasks::take_out(TaskId id, TaskState state, std::string reason) {
+  const auto task = find(open_, id);
+  if (task == open_.end()) return false;
+  // The plan of a task that is done drives on into the next, but not into one that comes later.
+  if (task == open_.begin() && (state != TaskState::kDone || open_.size() == 1)) ++cuts_;
+  remove(task, state, std::move(reason));
+  return true;
 }
 
 void Tasks::drop_all(const std::string& reason) {

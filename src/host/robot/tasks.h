@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -25,6 +26,8 @@ struct Task {
   std::string goal_image;  // JPEG. May be empty.
   double priority = 0;     // The weight to ask for. 0: the robot's everyday one.
   std::string name;        // The caller's own id. May be empty.
+  // Tasks::FleetOrders::begun, as its giver saw that. It is refused if another order has begun.
+  std::optional<std::uint64_t> orders_seen;
 };
 
 // What a model said with a plan that the robot admitted.
@@ -53,6 +56,12 @@ class Tasks {
     std::uint64_t cuts = 0;            // How often the plan that was driving had to end at once.
   };
 
+  struct FleetOrders {
+    std::uint64_t begun = 0;
+    // Why the last one no longer has the robot. Absent while it has, even between its steps.
+    std::optional<std::string> over = "no order has begun";
+  };
+
   // `on_end` is called under the lock, so it must neither wait nor call back.
   explicit Tasks(std::function<void(const TaskStatus&)> on_end = {}) : on_end_(std::move(on_end)) {}
 
@@ -63,16 +72,24 @@ class Tasks {
   Result<> queue(Task task);
   // Before all others. The one that it interrupts is next.
   Result<> insert(Task task);
-  // For one caller, which gives a route one task at a time. `after` is its last task, or none. If
-  // that is open, it ends as done and this takes its place. This is refused if anyone has since
-  // cancelled that or called replace(), so that no step of the route outlives a park.
-  Result<> follow(TaskId after, Task task);
   // True if that is the current task. The next, if any, takes its place.
   bool finish(TaskId id, std::string reason = "the robot's software finished it");
   // True if that task was current or queued.
   bool cancel(TaskId id);
   // Of a task that has ended, it does nothing.
   Result<> set_priority(TaskId id, double priority);
+
+  // A fleet manager's order has one task at a time, its step. The order is over once anyone calls
+  // replace() or cancels that step, so that no step outlives a park. It is over at once if the
+  // robot has a task already.
+  void begin_order();
+  // The last step, if it is open, ends as done, and this takes its place.
+  Result<> follow(Task step);
+  // Wherever it is in the queue. These two are true if it was open.
+  bool finish_step(std::string reason);
+  // Cancels its step.
+  bool end_order(const std::string& reason);
+
   // Drops all and returns them. Later ones are refused, and `on_end` is not told, or a listener
   // that answers each end with a new task would never stop.
   List close();
@@ -81,6 +98,7 @@ class Tasks {
   // For the tick thread, which takes no lock.
   [[nodiscard]] const std::atomic<std::uint64_t>& cuts() const { return cuts_; }
   [[nodiscard]] List open() const;
+  [[nodiscard]] FleetOrders fleet_orders() const;
   [[nodiscard]] TaskStatus status(TaskId id) const;
   // As in Robot::find_task().
   [[nodiscard]] TaskId named(const std::string& name) const;
@@ -89,6 +107,7 @@ class Tasks {
   [[nodiscard]] Result<> check_room(const Task& task) const;
   Result<> add(Task task, const Result<>& checked, bool first, std::string_view if_refused);
   void remove(const List::iterator& task, TaskState state, std::string reason);
+  bool take_out(TaskId id, TaskState state, std::string reason);
   void drop_all(const std::string& reason);
   void end(TaskStatus status);
 
@@ -98,7 +117,8 @@ class Tasks {
   std::deque<TaskStatus> ended_;
   std::atomic<std::uint64_t> cuts_ = 0;
   std::size_t goal_bytes_ = 0;
-  TaskId to_follow_{};
+  FleetOrders orders_;
+  TaskId step_{};
   bool route_broken_ = false;
   bool closed_ = false;
 };

@@ -11,6 +11,7 @@ namespace {
 // A word that comes again after this much silence may be meant anew. Nothing is lifted on that.
 constexpr Duration kMeantAgainAfter = 3s;
 constexpr std::size_t kStartsKept = 32;
+constexpr PublisherId kFleetManager{0, 1};  // No GUID begins with zeros.
 }  // namespace
 
 nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
@@ -159,20 +160,22 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
   const bool resumes = hearing.inherited && speaker.standing && word != 0;
   const bool again = !hearing.is_order && hearing.place == Sequence::Place::kNext;
   const bool late = hearing.silence >= kMeantAgainAfter;
-  const bool parks_again = again && word == 0 && (late || !speaker.standing);
-  if (again && (!late || speaker.standing)) changed_ |= !std::exchange(speaker.repeats, true);
+  const bool parks_again = again && word == 0 && (late || !speaker.standing || by_task_);
+  const bool in_force = speaker.standing && (word == 0 || !claim.idle);
+  if (again && (!late || in_force)) changed_ |= !std::exchange(speaker.repeats, true);
   // A publisher that has never merely repeated itself may give its last word anew, but no repeat
   // ends a park.
   const bool anew = again && !speaker.repeats && !speaker.waiting && attention.sure() &&
                     !is_parked() && origin.number == was.sequence.last().number + 1 &&
                     !is_overtaken(origin, claim, speaker.sequence.last(), origin.sent);
-  if (anew || parks_again) {
+  // Even a park that leaves nothing to do comes after whatever is on its way.
+  if (anew || (again && word == 0)) {
     choose(speaker, attention.now(), speaker.sequence.given().sent);
-    return Verdict::kObey;
+    return anew || parks_again ? Verdict::kObey : Verdict::kRepeat;
   }
   const bool asks = hearing.is_order || resumes;
   const Verdict if_not =
-      asks || (again && late && !speaker.standing) ? Verdict::kPassedOver : Verdict::kRepeat;
+      asks || (again && late && !in_force) ? Verdict::kPassedOver : Verdict::kRepeat;
   speaker.waiting |= asks;
   if (!speaker.waiting) return if_not;
   if (word != 0 && is_overtaken(origin, claim, speaker.sequence.given(), hearing.after)) {
@@ -200,11 +203,13 @@ bool ChoiceTopic::is_overtaken(const Origin& origin, Claim claim, const Sequence
   if (claim.names_last) return false;
   const PublisherId id = origin.publisher;
   for (const auto& [other_id, other] : publishers_) {
-    if (other_id == id || !other.standing || other.stands_since < after) continue;
+    if (other_id == id || !other.standing) continue;
     const bool parks = other.word == 0;
     // A restart has ended any other task, so an unheard one replaces nothing. But a publisher that
     // was heard before it may have been forgotten.
     if (other.inherited && !parks && publishers_.size() < kMaxPublishers) continue;
+    if (claim.names_older) return true;
+    if (other.stands_since < after) continue;
     if (origin.other_computer) {
       // A task that has ended leaves nothing to undo, unless a park ended it.
       if (!claim.idle || is_parked()) return true;
@@ -257,7 +262,7 @@ bool ChoiceTopic::on_task(Instant now, const Origin& origin, std::optional<Word>
   const bool before_own_park =
       origin.other_computer ? !claim.parks && is_parked()
                             : known->heard_in != 0 && known->given.number < speaker.parked_in;
-  known->overtaken = (before_own_park && !claim.names_last) ||
+  known->overtaken = claim.names_older || (before_own_park && !claim.names_last) ||
                      is_overtaken(origin, claim, known->given, known->given.sent);
   changed_ |= known->overtaken;
   return !known->overtaken;
@@ -284,6 +289,24 @@ void ChoiceTopic::on_effect(Instant now, const Origin& origin, Effect effect) {
                                  start == speaker.starts.end() ? origin.number : start->heard_in);
   }
   choose(speaker, now, task_given(speaker).sent, effect == Effect::kReplaces);
+  by_task_ = true;
+}
+
+void ChoiceTopic::on_task_end(const RouteStart& route) {
+  const auto giver = publishers_.find(route.publisher);
+  if (giver == publishers_.end()) return;
+  for (Start& start : giver->second.starts) {
+    if (start.word == route.word) changed_ |= !std::exchange(start.overtaken, true);
+  }
+}
+
+// The order is dated now, which is the latest that it can have been given.
+void ChoiceTopic::on_fleet_orders(Instant now, std::uint64_t begun) {
+  if (std::exchange(fleet_orders_, begun) == begun) return;
+  Publisher& manager = find(kFleetManager) = {.word = 1, .heard_at = now};
+  manager.sequence.take(
+      {.number = 1, .sent = now, .written_ns = std::numeric_limits<std::int64_t>::max()}, 1);
+  choose(manager, now, now);
 }
 
 bool ChoiceTopic::is_parked() const {
@@ -307,6 +330,7 @@ void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given, bool rep
     }
   }
   chosen.stands_since = now;
+  by_task_ = false;
   ++choices_;
 }
 

@@ -100,6 +100,12 @@ class LimitTopic : public OrderTopic {
   io::TokenBucket saves_;
 };
 
+// The task that others were queued after, as ChoiceTopic::on_task() was told of it.
+struct RouteStart {
+  PublisherId publisher{};
+  Word word = 0;
+};
+
 // Instructions or model pins, of which only the last one counts. Zero parks.
 class ChoiceTopic : public OrderTopic {
  public:
@@ -107,7 +113,8 @@ class ChoiceTopic : public OrderTopic {
   struct Claim {
     bool names_last = false;  // Its giver knew the present count of choices().
     bool parks = false;
-    bool idle = false;  // The robot has no task.
+    bool idle = false;         // The robot has no task, and no order of a fleet manager.
+    bool names_older = false;  // Its giver has named another count.
   };
 
   // True once after each change that a restart should not forget.
@@ -124,6 +131,10 @@ class ChoiceTopic : public OrderTopic {
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start, Claim claim);
   // That message has had this effect.
   void on_effect(Instant now, const Origin& origin, Effect effect);
+  // A task is done or cancelled, so no repeat may begin its route again.
+  void on_task_end(const RouteStart& route);
+  // The fleet manager is one more giver. That many of its orders have begun since the restart.
+  void on_fleet_orders(Instant now, std::uint64_t begun);
   [[nodiscard]] bool is_parked() const;
   // How many have taken effect since the restart.
   [[nodiscard]] std::uint64_t choices() const { return choices_; }
@@ -137,6 +148,8 @@ class ChoiceTopic : public OrderTopic {
   void choose(Publisher& chosen, Instant now, Instant given, bool replaces = true);
 
   std::uint64_t choices_ = 0;
+  std::uint64_t fleet_orders_ = 0;
+  bool by_task_ = false;  // The last choice came on the topic of tasks.
 };
 
 }  // namespace leash::ros

@@ -298,6 +298,11 @@ std::string Rules::id_of(const ChoiceTopic& topic) const {
   return fmt::format("{}.{}", choices_id_, topic.choices());
 }
 
+ChoiceTopic::Claim Rules::weigh(const Claim& claim, const ChoiceTopic& topic) const {
+  const bool names_last = claim.replaces == id_of(topic);
+  return {names_last, claim.parks, claim.idle, !names_last && !claim.replaces.empty()};
+}
+
 ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin, std::string_view text,
                                            bool idle) {
   return instructions_.on_word(hear(now, origin), origin, word_for_text(text), {.idle = idle});
@@ -305,8 +310,7 @@ ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin, st
 
 bool Rules::on_task(Instant now, const Origin& origin, std::optional<Word> start,
                     const Claim& claim) {
-  return instructions_.on_task(look(now).now(), origin, start,
-                               {claim.replaces == id_of(instructions_), claim.parks, claim.idle});
+  return instructions_.on_task(look(now).now(), origin, start, weigh(claim, instructions_));
 }
 
 void Rules::on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect) {
@@ -316,7 +320,7 @@ void Rules::on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect eff
 Rules::Pinning Rules::on_pin(Instant now, const Origin& origin, const std::string& json,
                              const std::string& replaces) {
   const ChoiceTopic::Verdict verdict =
-      pins_.on_word(look(now), origin, word_for_text(json), {replaces == id_of(pins_)});
+      pins_.on_word(look(now), origin, word_for_text(json), weigh({replaces}, pins_));
   const bool passed_over = verdict == ChoiceTopic::Verdict::kPassedOver;
   if (verdict == ChoiceTopic::Verdict::kObey) {
     pin_ = json;

@@ -40,7 +40,7 @@ class Rules {
   struct Claim {
     std::string replaces;  // An id from state().
     bool parks = false;
-    bool idle = false;  // The robot has no task.
+    bool idle = false;  // As in ChoiceTopic.
   };
   enum class Release : std::uint8_t { kNothing, kDone };
 
@@ -80,6 +80,10 @@ class Rules {
                                       bool idle = false);
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start, const Claim& claim);
   void on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect);
+  void on_task_end(const RouteStart& route) { instructions_.on_task_end(route); }
+  void on_fleet_orders(Instant now, std::uint64_t begun) {
+    instructions_.on_fleet_orders(now, begun);
+  }
   Pinning on_pin(Instant now, const Origin& origin, const std::string& json,
                  const std::string& replaces = "");
   void on_refused_pin(Instant now, const Origin& origin, const std::string& json);
@@ -102,6 +106,7 @@ class Rules {
   LimitTopic& topic_of(orders::Effect effect);
   bool on_level(Instant now, const Origin& origin, orders::Effect effect, Word word);
   [[nodiscard]] std::string id_of(const ChoiceTopic& topic) const;
+  [[nodiscard]] ChoiceTopic::Claim weigh(const Claim& claim, const ChoiceTopic& topic) const;
   Result<Release> lift_named(std::string_view word, std::string_view ids);
   Result<Release> lift_all(const Origin& origin, std::string_view what);
 
