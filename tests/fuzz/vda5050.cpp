@@ -23,7 +23,7 @@ const Target kFleetManager("vda5050", 3'000, one_shift, [](std::string_view inpu
     const std::string_view line = input.substr(0, end);
     input.remove_prefix(end + 1);
     if (line == "d") {
-      floor.finish(TaskId{floor.ids});
+      floor.tasks.finish(TaskId{floor.ids});
     } else if (line.size() == 1) {
       floor.move_to(10 * (line[0] - '0'));
     } else {

@@ -230,11 +230,11 @@ TEST_F(TaskTest, BadOrdersAreNamedAndChangeNothingElse) {
   start();
   const TaskId task = robot->set_task({"go"});
   robot->set_priority(task, -1);
-  robot->set_model(std::string(200, 'v'));
+  EXPECT_THROW(robot->set_model(std::string(200, 'v')), std::invalid_argument);
+  EXPECT_THROW(robot->set_model("v2", std::string(129, 'v')), std::invalid_argument);
   robot->add_view("mast", RobotClock::now(), "a ceiling");
   robot->queue_task({"far", std::string(300'000, 'x')});
-  for (const char* words :
-       {"priority of -1", "so the pin stays", "\"mast\"", "goal image of 300000"}) {
+  for (const char* words : {"priority of -1", "\"mast\"", "goal image of 300000"}) {
     EXPECT_TRUE(warned(words)) << words;
   }
   EXPECT_TRUE(drives());

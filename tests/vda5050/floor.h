@@ -99,14 +99,16 @@ struct Floor : Robot {
     return tasks.head().task ? tasks.head().task->instruction : "";
   }
 
-  TaskId follow(TaskId after, std::string name, std::string instruction) override {
+  void begin_order() override { tasks.begin_order(); }
+  TaskId follow(std::string name, std::string instruction) override {
     const TaskId id{++ids};
     limit_when_given = limit;
-    std::ignore = tasks.follow(after, {.id = id, .instruction = instruction, .name = name});
+    std::ignore = tasks.follow({.id = id, .instruction = instruction, .name = name});
     return id;
   }
-  void finish(TaskId id) override { tasks.finish(id); }
-  void cancel(TaskId id) override { tasks.cancel(id); }
+  void finish_step(std::string reason) override { tasks.finish_step(reason); }
+  void end_order(const std::string& reason) override { tasks.end_order(reason); }
+  std::optional<std::string> why_order_is_over() override { return tasks.fleet_orders().over; }
   TaskStatus status(TaskId id) override { return tasks.status(id); }
   bool has_tasks() override { return !task().empty(); }
   void set_pause(bool on) override { paused = on; }
