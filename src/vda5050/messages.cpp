@@ -212,7 +212,6 @@ class OrderReader {
       node.actions.push_back(read_node_action(action));
     }
     fields.refuse_the_rest(settings_, {"nodeDescription"});
-    if (!is_driven_to) return node;
 
     // No model is to be given 1e-17 or -0.
     const auto tidy = [](double value) { return std::round(value * 1000) / 1000 + 0.0; };
@@ -220,6 +219,7 @@ class OrderReader {
     if (fields.has("nodeDescription")) values["description"] = fields.text("nodeDescription");
     if (node.theta) values["theta"] = tidy(*node.theta);
     const Template& words = node.theta ? settings_.instruction_with_theta : settings_.instruction;
+    if (!is_driven_to && (words.text.empty() || !words.fill(values))) return node;
     if (words.text.empty()) fields.refuse(kUnsupported, "nodePosition.theta", "is not supported");
     node.instruction = fill(fields, words, values);
     return node;

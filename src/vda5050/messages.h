@@ -48,10 +48,12 @@ struct Node {
   double within_m = 0;
   std::optional<double> theta;
   double within_rad = 0;
-  std::string instruction;
+  std::string instruction;  // Only the first node's may be empty.
   std::vector<Action> actions;
   // The one that leads here, whose sequenceId is one less. The first node has none.
   Edge edge;
+
+  [[nodiscard]] bool has_edge() const { return !edge.id.empty(); }
 };
 
 struct Order {

@@ -42,6 +42,7 @@ void add_route(Json& state, const Route& route) {
   for (const Node& node : ahead) {
     state["nodeStates"].push_back(
         {{"nodeId", node.id}, {"sequenceId", node.sequence}, {"released", node.released}});
+    if (!node.has_edge()) continue;
     state["edgeStates"].push_back(
         {{"edgeId", node.edge.id}, {"sequenceId", node.sequence - 1}, {"released", node.released}});
   }

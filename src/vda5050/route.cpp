@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -30,6 +31,14 @@ Pose nearest(Pose from, const auto& to, const auto& place) {
   from.x += part * dx;
   from.y += part * dy;
   return from;
+}
+
+double distance_to_line(const Pose& pose, const auto& from, const auto& to) {
+  return distance(pose, nearest({.x = from.x, .y = from.y}, to, pose));
+}
+
+bool has_id(const std::vector<Action>& actions, const std::string& id) {
+  return std::ranges::find(actions, id, &Action::id) != actions.end();
 }
 
 bool is_at(const Pose& pose, const Node& node) {
@@ -67,12 +76,51 @@ std::optional<Problem> Route::check(const Order& order, const Facts& facts) cons
   if (base + order.nodes.size() > kMaxNodes || actions > kMaxActions) {
     return refuse(fmt::format("at most {} nodes and {} actions can wait", kMaxNodes, kMaxActions));
   }
+  if (auto problem = check_actions(order)) return problem;
   return step_ == Step::kNone && base == 0 ? check_start(order, facts) : std::nullopt;
 }
 
-double Route::stands_within_m(const Node& node) const {
+// Some fleet managers add actions to the joining node, and others give its old ones new ids.
+std::optional<Problem> Route::check_actions(const Order& update) const {
+  std::set<std::string> used;
+  for (const ActionState& state : ended_) used.insert(state.action.id);
+  for (const Action& action : last_.actions) used.insert(action.id);
+  for (const Node& node : ahead_ | std::views::take(released())) {
+    for (const Action& action : node.actions) used.insert(action.id);
+  }
+  for (const Node& node : update.nodes) {
+    const bool joins = &node == &update.nodes.front();
+    for (const Action& action : node.actions) {
+      const auto refuse = [&](std::string_view why) {
+        return update.problem("orderUpdateError",
+                              fmt::format("action {} {}", in_quotes(action.id), why));
+      };
+      if (joins && has_id(joining_, action.id)) continue;
+      if (used.contains(action.id)) return refuse("has an id that is taken; give it a new one");
+      if (joins && std::ranges::count(joining_, action.instruction, &Action::instruction) > 0) {
+        return refuse(
+            "repeats one that its node has; keep that one's actionId, or put it on a new node");
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+double Route::braking_m() const { return settings_.top_m_s() * to_seconds(kReaction); }
+
+double Route::starts_within_m(const Node& node) const {
   return std::max(node.within_m, settings_.node_tolerance_m) +
-         (node.id == last_.id ? settings_.top_m_s() * to_seconds(kReaction) : 0);
+         (node.id == last_.id ? braking_m() : 0);
+}
+
+double Route::roams_within_m(const Node& node) const {
+  return std::max(starts_within_m(node), settings_.max_detour_m + node.within_m);
+}
+
+// A robot that has braked past its last node goes back only if it has something to do there.
+bool Route::has_reached(const Node& first, const Pose& pose) const {
+  const bool is_passed = first.id == last_.id && first.actions.empty();
+  return is_at(is_passed ? Pose{.x = first.x, .y = first.y, .theta = pose.theta} : pose, first);
 }
 
 // From anywhere else, the robot would drive where nothing is released.
@@ -83,32 +131,44 @@ std::optional<Problem> Route::check_start(const Order& order, const Facts& facts
   const Pose* pose = facts.pose();
   if (pose == nullptr) return order.problem("noRouteError", "the robot's position is not known");
   const Node& first = order.nodes[0];
-  const double allowed = stands_within_m(first);
-  if (distance(*pose, first) <= allowed) return std::nullopt;
+  const bool is_update = order.id == order_.id;
+  const double allowed = is_update ? roams_within_m(last_) : starts_within_m(first);
+  const double away_m = distance(*pose, is_update ? last_ : first);
+  if (away_m <= allowed && (is_update || !first.instruction.empty() || has_reached(first, *pose))) {
+    return std::nullopt;
+  }
   Problem problem = order.problem(
-      "noRouteError", fmt::format("the first node is {:.2f} m from the robot, and may be {:.2f}",
-                                  distance(*pose, first), allowed));
+      "noRouteError",
+      away_m > allowed
+          ? fmt::format("the first node is {:.2f} m from the robot, and may be {:.2f}", away_m,
+                        allowed)
+          : "the robot must first drive or turn to the first node, and has no instruction for "
+            "that; set instruction_with_theta, or give the node what the template needs");
   problem.references["nodeId"] = first.id;
   return problem;
 }
 
-void Route::take(Order order) {
+void Route::take(Order order, const Facts& facts) {
   std::vector<Node> nodes = std::exchange(order.nodes, {});
   const bool was_active = is_active();
   if (order.id != order_.id) {
-    last_ = std::move(nodes[0]);
+    joining_ = nodes[0].actions;
+    if (has_reached(nodes[0], *facts.pose())) {
+      last_ = std::move(nodes[0]);
+    } else {
+      ahead_.push_back(std::move(nodes[0]));
+    }
     ended_.clear();
-    leaving_.clear();
     cancelled_ = false;
   } else {
     ahead_.resize(released());
-    // The node that joins the two comes again. Some fleet managers add actions to it.
-    std::set<std::string> known;
-    for (const ActionState& state : actions()) known.insert(state.action.id);
     Node& end = ahead_.empty() ? last_ : ahead_.back();
-    for (Action& action : nodes[0].actions) {
-      if (!known.contains(action.id)) end.actions.push_back(std::move(action));
+    for (const Action& action : nodes[0].actions) {
+      if (!has_id(joining_, action.id)) end.actions.push_back(joining_.emplace_back(action));
     }
+  }
+  for (const Node& node : nodes | std::views::drop(1)) {
+    if (node.released) joining_ = node.actions;
   }
   std::move(nodes.begin() + 1, nodes.end(), std::back_inserter(ahead_));
   order_ = std::move(order);
@@ -137,14 +197,19 @@ void Route::clear_if_cancelled() {
 }
 
 bool Route::advance(const Facts& facts) {
-  if (cancelled_) return false;
+  rested_at_ = facts.rested_at.value_or(rested_at_);
+  if (cancelled_) {
+    if (robot_.has_tasks()) robot_.set_limit({});
+    before_ = facts.last_pose.value_or(Pose{});
+    return false;
+  }
   bool changed = step_ != Step::kNone && end_step(facts);
   if (changed) step_ = Step::kNone;
   if (step_ == Step::kNone && dead_end_.empty()) changed |= begin_step(facts);
   before_ = facts.last_pose.value_or(Pose{});
-  if (step_ == Step::kDriving) {
-    std::erase_if(leaving_, [&](const auto& end) { return distance(before_, end) > end.within_m; });
-  }
+  std::erase_if(behind_, [&](const Traversed& edge) {
+    return distance(before_, edge.to) > settings_.max_detour_m + edge.within_m;
+  });
   if (step_ != Step::kNone) {
     robot_.set_limit(slowest_edge(facts));
   } else if (facts.rested_at || robot_.has_tasks()) {
@@ -160,22 +225,21 @@ bool Route::end_step(const Facts& facts) {
   if (task.state == TaskState::kQueued) return false;
   const bool done = task.state == TaskState::kDone;
   if (!done && task.state != TaskState::kCurrent) return give_up(task.reason);
-  if (facts.pose() == nullptr) return false;
-  const Pose& pose = *facts.pose();
-  const double away_m = distance(pose, goal());
-  if (std::exchange(gave_way_, false) && step_ == Step::kActing &&
-      away_m > stands_within_m(last_)) {
-    return give_up(fmt::format("another task left the robot {:.2f} m from the node", away_m));
-  }
-  if (step_ == Step::kActing && done) {
+  const bool acts = step_ == Step::kActing;
+  if (acts && done && !gave_way_) {
     end_action(Progress::kFinished, task.reason);
     return true;
   }
-  if (step_ == Step::kDriving && traverse(pose)) return true;
-  const double off_m = distance(pose, nearest(began_, goal(), pose));
-  if (off_m > settings_.max_detour_m + goal().within_m) {
+  if (facts.pose() == nullptr) return false;
+  const Pose& pose = *facts.pose();
+  const double away_m = distance(pose, goal());
+  if (std::exchange(gave_way_, false) && acts && away_m > last_.within_m + braking_m()) {
+    return give_up(fmt::format("another task left the robot {:.2f} m from the node", away_m));
+  }
+  if (!acts && traverse(pose)) return true;
+  if (const std::optional<double> off_m = strays_m(pose)) {
     return give_up(fmt::format(
-        "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", off_m,
+        "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", *off_m,
         in_quotes(goal().id)));
   }
   if (done) give_up_at_ = std::min(give_up_at_, facts.now + kRollOut);
@@ -185,18 +249,38 @@ bool Route::end_step(const Facts& facts) {
                   task.reason, away_m));
 }
 
+// How far the robot is from its edge, or from its node if it has none, if that is too far.
+std::optional<double> Route::strays_m(const Pose& pose) const {
+  const Node& to = goal();
+  const Node& from = step_ == Step::kDriving && to.has_edge() ? last_ : to;
+  const Pose on_way = nearest({.x = from.x, .y = from.y}, to, pose);
+  const double part = distance(from, to) > 0 ? distance(from, on_way) / distance(from, to) : 0;
+  const double allowed =
+      std::lerp(roams_within_m(from), settings_.max_detour_m + to.within_m, part);
+  const double off_m = distance(pose, on_way);
+  return off_m > allowed ? std::optional(off_m) : std::nullopt;
+}
+
 // Between two poses the robot drove a line, which may cross several nodes. A pose that is much
-// further than it could have driven is a correction, and crosses none.
+// further than it could have driven since it last stood is a correction, and crosses none.
 bool Route::traverse(const Pose& pose) {
-  const double seconds = to_seconds(std::min(pose.seen - before_.seen, kPoseLasts) + kReaction);
-  Pose from = distance(before_, pose) <= settings_.top_m_s() * seconds ? before_ : pose;
+  const Duration driven =
+      std::clamp<Duration>(pose.seen - std::max(before_.seen, rested_at_), 0s, kPoseLasts);
+  const double reach = settings_.top_m_s() * to_seconds(driven + kReaction);
+  Pose from = distance(before_, pose) <= reach ? before_ : pose;
   const std::size_t left = ahead_.size();
   while (last_.actions.empty() && !ahead_.empty() && ahead_.front().released) {
-    from = nearest(pose, from, ahead_.front());
-    if (!is_at(from, ahead_.front())) break;
-    last_ = std::move(ahead_.front());
+    Node& node = ahead_.front();
+    from = nearest(pose, from, node);
+    if (!is_at(from, node)) break;
+    const double overshoot_m = driven > 0s ? braking_m() : 0;
+    if (!node.actions.empty() && distance(pose, node) > node.within_m + overshoot_m) break;
+    if (node.edge.max_m_s) {
+      if (behind_.size() == kMaxNodes) behind_.pop_front();
+      behind_.push_back({{last_.x, last_.y}, {node.x, node.y}, node.within_m, node.edge});
+    }
+    last_ = std::move(node);
     ahead_.pop_front();
-    if (last_.edge.max_m_s) leaving_.push_back({last_.x, last_.y, last_.within_m, last_.edge});
   }
   return ahead_.size() < left;
 }
@@ -214,7 +298,6 @@ bool Route::begin_step(const Facts& facts) {
   if (!acts && !drives) return false;
   step_ = acts ? Step::kActing : Step::kDriving;
   give_up_at_ = kNever;
-  began_ = facts.last_pose.value_or(Pose{});
   robot_.set_limit(slowest_edge(facts));
   const std::string& id = acts ? last_.actions.front().id : ahead_.front().id;
   task_ = robot_.follow(shorten(order_.id + "/" + id, wire::kMaxNameBytes),
@@ -239,21 +322,30 @@ bool Route::give_up(const std::string& why) {
   return true;
 }
 
-// An edge's limit holds from where the robot must brake for its first node, until the robot has
-// left its last. With no position, it would not know when its base had ended.
+// An edge's limit holds from where the robot must brake for the edge, until the robot has left the
+// range of its last node. It also holds wherever a detour is nearer to it than to the robot's own
+// edge. With no position, the robot would not know when its base had ended.
 Edge Route::slowest_edge(const Facts& facts) const {
   if (facts.pose() == nullptr) return {goal().edge.id, 0};
+  const Pose& pose = *facts.pose();
+  const bool is_on_edge = step_ == Step::kDriving && goal().has_edge();
+  const double own_m = is_on_edge ? distance_to_line(pose, last_, goal()) : HUGE_VAL;
   const Edge* slowest = nullptr;
-  const auto heed = [&](const Edge& edge) {
-    if (edge.max_m_s && (slowest == nullptr || edge.max_m_s < slowest->max_m_s)) slowest = &edge;
+  const auto heed = [&](const Edge& edge, const auto& from, const auto& to, double within_m) {
+    if (!edge.max_m_s || distance_to_line(pose, from, to) > within_m) return;
+    if (slowest == nullptr || edge.max_m_s < slowest->max_m_s) slowest = &edge;
   };
-  const Pose pose = facts.last_pose.value_or(Pose{});
-  for (const EdgeEnd& end : leaving_) heed(end.edge);
+  for (const Traversed& one : behind_) {
+    heed(one.edge, one.from, one.to, std::max(own_m, one.within_m));
+  }
+  if (is_on_edge) heed(goal().edge, last_, goal(), HUGE_VAL);
   const double reach = settings_.top_m_s() * to_seconds(facts.now - pose.seen + kReaction);
-  for (const Node& node : ahead_) {
-    if (!node.released) break;
-    heed(node.edge);
-    if (distance(pose, node) > node.within_m + reach) break;
+  const double way_m = std::min(own_m, distance(pose, goal()));
+  const Node* from = &goal();
+  for (const Node& node : ahead_ | std::views::drop(step_ == Step::kDriving ? 1 : 0)) {
+    if (!node.released || distance(pose, *from) > roams_within_m(*from) + reach) break;
+    heed(node.edge, *from, node, std::max(way_m, from->within_m + reach));
+    from = &node;
   }
   return slowest == nullptr ? Edge() : *slowest;
 }

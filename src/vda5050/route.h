@@ -28,7 +28,7 @@ class Route {
     return order.id == order_.id && order.update == order_.update;
   }
   // It has passed check().
-  void take(Order order);
+  void take(Order order, const Facts& facts);
   // The first stops the robot, and the second is for when it stands. Until then the nodes stay,
   // since a fleet manager takes an order with none left for done.
   void cancel();
@@ -49,14 +49,23 @@ class Route {
 
  private:
   enum class Step : std::uint8_t { kNone, kDriving, kActing };
-  struct EdgeEnd {
-    double x, y, within_m;
+  struct Point {
+    double x, y;
+  };
+  struct Traversed {
+    Point from, to;
+    double within_m;  // Of its last node.
     Edge edge;
   };
 
   [[nodiscard]] std::size_t released() const;
+  [[nodiscard]] std::optional<Problem> check_actions(const Order& update) const;
   [[nodiscard]] std::optional<Problem> check_start(const Order& order, const Facts& facts) const;
-  [[nodiscard]] double stands_within_m(const Node& node) const;
+  [[nodiscard]] bool has_reached(const Node& first, const Pose& pose) const;
+  [[nodiscard]] double braking_m() const;
+  [[nodiscard]] double starts_within_m(const Node& node) const;
+  [[nodiscard]] double roams_within_m(const Node& node) const;
+  [[nodiscard]] std::optional<double> strays_m(const Pose& pose) const;
   // Of the step that is under way.
   [[nodiscard]] const Node& goal() const { return step_ == Step::kActing ? last_ : ahead_.front(); }
   bool end_step(const Facts& facts);
@@ -74,12 +83,13 @@ class Route {
   std::deque<Node> ahead_;
   std::deque<ActionState> ended_;
   Step step_ = Step::kNone;
-  TaskId task_{};                 // The last step's.
-  Instant give_up_at_ = kNever;   // Once the task is done, but the node is not reached.
-  Pose began_;                    // The step,
-  Pose before_;                   // and the last call of advance().
+  TaskId task_{};                // The last step's.
+  Instant give_up_at_ = kNever;  // Once the task is done, but the node is not reached.
+  Pose before_;                  // At the last call of advance().
+  Instant rested_at_;
   bool gave_way_ = false;         // To a task of the robot's own, since its place was last checked.
-  std::vector<EdgeEnd> leaving_;  // Traversed, with a limit, and the robot is still in their range.
+  std::deque<Traversed> behind_;  // Edges with a limit, whose last node the robot is still near.
+  std::vector<Action> joining_;   // All that the last released node was ever given.
   std::string dead_end_;
   bool cancelled_ = false;
 };

@@ -45,7 +45,7 @@ void Vehicle::on_order(const Facts& facts, std::string_view text, bool retained)
     std::erase_if(instant_, [](const auto& one) { return one.progress != Progress::kRunning; });
   }
   refusals_.clear();
-  route_.take(*std::move(order));
+  route_.take(*std::move(order), facts);
 }
 
 // A pause is obeyed however old it may be. Nothing else that may be old is.

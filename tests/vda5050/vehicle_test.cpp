@@ -360,6 +360,127 @@ TEST_F(VehicleTest, TheRobotsOwnTasksComeFirst) {
   EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
 }
 
+TEST_F(VehicleTest, ANodesActionsTogetherStayWithinTheDetour) {
+  Json order = line("a", 0, 0, 0, 1);
+  order["nodes"][0]["actions"] = {pick("p"), pick("q")};
+  send(order);
+  move_to(1.6);
+  say_done();
+  move_to(2.4);
+  EXPECT_EQ(actions(), "FINISHED RUNNING");
+  move_to(2.6);
+  EXPECT_EQ(errors(), "orderStuck");
+  EXPECT_EQ(task(), "");
+}
+
+TEST_F(VehicleTest, AnUpdateGoesOnFromWhereAnActionLeftTheRobotButWithinItsEdgesDetour) {
+  Json order = line("a", 0, 0, 0, 1);
+  order["nodes"][0]["actions"] += pick("p");
+  send(order);
+  move_to(-2);
+  say_done();
+  wait();
+  send(line("a", 1, 0, 1, 1));
+  EXPECT_EQ(task(), "drive to n1 at x=10 y=0");
+  move_to(-2.6);
+  EXPECT_EQ(errors(), "orderStuck");
+}
+
+TEST_F(VehicleTest, AnEdgesLimitHoldsWheneverTheRobotIsOnThatEdge) {
+  Json order = line("a", 0, 0, 3, 3);
+  order["edges"][1]["maxSpeed"] = 0.2;
+  send(order);
+  move_to(12);  // Past a node that it has yet to traverse.
+  EXPECT_EQ(nodes(), "n1 n2 n3");
+  for (const double x : {12.0, 10.0, 19.51, 19.49, 18.5, 20.51, 19.9}) {
+    move_to(x);
+    EXPECT_EQ(limit, x < 20.5 ? std::optional(0.2) : std::nullopt) << x;
+  }
+}
+
+TEST_F(VehicleTest, TheLastEdgesLimitHoldsAgainAsTheNextOrderLeavesIt) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["edges"][0]["maxSpeed"] = 0.2;
+  send(order);
+  move_to(9.6);
+  send(line("b", 0, 1, 2, 2));
+  EXPECT_EQ(limit_when_given, 0.2);
+  move_to(10.6);
+  EXPECT_FALSE(limit);
+}
+
+TEST_F(VehicleTest, ACancelledOrdersLimitDoesNotSlowTheRobotsOwnTask) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["edges"][0]["maxSpeed"] = 0.2;
+  send(order);
+  rests = false;
+  ASSERT_TRUE(tasks.insert({TaskId{100}, "give way"}));
+  send(instant("cancelOrder", "c"));
+  EXPECT_FALSE(limit);
+}
+
+TEST_F(VehicleTest, APositionThatIsFoundAgainCrossesNoNode) {
+  Json order = line("a", 0, 0, 2, 2);
+  order["nodes"][2]["nodePosition"]["allowedDeviationXY"] = 0.1;
+  order["nodes"][2]["actions"] += pick("p");
+  send(order);
+  const auto jumps = [&](double from, double to) {
+    move_to(from);
+    sees = false;
+    wait_for(2500ms);
+    sees = true;
+    move_to(to);
+  };
+  jumps(9.3, 11.6);
+  EXPECT_EQ(nodes(), "n1 n2");
+  move_to(10);
+  jumps(19.85, 20.25);
+  EXPECT_EQ(actions(), "WAITING");
+  move_to(20.05);
+  EXPECT_EQ(actions(), "RUNNING");
+}
+
+TEST_F(VehicleTest, TheFirstNodeIsReachedAsAnyOther) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["nodes"][0]["nodePosition"]["allowedDeviationXY"] = 0.02;
+  order["nodes"][0]["actions"] += pick("p");
+  move_to(0.45);
+  send(order);
+  EXPECT_EQ(task(), "drive to n0 at x=0 y=0");
+  EXPECT_EQ(column(state["edgeStates"], "edgeId"), "e1");
+  move_to(0.01);
+  EXPECT_EQ(actions(), "RUNNING");
+
+  order["nodes"][0]["nodePosition"]["theta"] = 1.5;
+  Floor turning(R"(instruction_with_theta = "face {theta}")");
+  turning.send(order);
+  EXPECT_EQ(turning.task(), "face 1.5");
+  turning.move_to(0, 1.5);
+  EXPECT_THAT(turning.task(), HasSubstr("pick"));
+  Floor unable;
+  unable.send(order);
+  EXPECT_EQ(column(unable.state["errors"], "errorType"), "noRouteError");
+  unable.move_to(0, 1.5);
+  unable.send(order);
+  EXPECT_THAT(unable.task(), HasSubstr("pick"));
+}
+
+TEST_F(VehicleTest, AnUpdateRepeatsNoActionAndNoActionsId) {
+  Json order = line("a", 0, 0, 1, 1);
+  order["nodes"][1]["actions"] += pick("p");
+  send(order);
+  move_to(10);
+  say_done();
+  for (const auto& [node, id] : {std::pair(0, "q"), {1, "p"}, {0, "p"}}) {
+    EXPECT_EQ(task(), "");
+    Json update = line("a", 1, 1, 2, 2);
+    update["nodes"][node]["actions"] += pick(id);
+    send(update);
+  }
+  EXPECT_EQ(actions(), "FINISHED");
+  EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
+}
+
 TEST_F(VehicleTest, StateLeavesEachSecondAndAtEachChange) {
   int states = 0;
   for (int i = 0; i < 30; ++i, states += due.state ? 1 : 0) wait();
