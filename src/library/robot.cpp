@@ -33,6 +33,8 @@ constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
 // Longer, since the program goes on, and frees what such a call may still use.
 constexpr Duration kCallbackAtEndWithin = 5s;
+constexpr Duration kSaveWithin = 10s;
+constexpr Duration kLogWithin = 3s;
 
 host::Task inner(Task task) {
   return {{},
@@ -50,9 +52,9 @@ host::Picture copy_of(const Pixels& pixels) {
 
 }  // namespace
 
-// There is one way down: brake and end the log, let the callbacks finish, and only then free what
-// they may call. An exit takes the first two steps, before any static that the robot may use is
-// gone.
+// There is one way down: brake and end the log, let the callbacks finish, save the restraints, and
+// only then free what those use. An exit takes all but the last step, before any static that the
+// robot may use is gone.
 class Robot::Impl : public host::Unforked {
  public:
   Impl(const Setup& setup, Notice notice)
@@ -79,7 +81,7 @@ class Robot::Impl : public host::Unforked {
   }
 
   // False if it must not be freed: in a forked child, which has none of its threads, or while one
-  // of its callbacks runs.
+  // of those is stuck.
   bool end() {
     if (!is_running()) return false;
     stop();
@@ -87,7 +89,9 @@ class Robot::Impl : public host::Unforked {
       const std::lock_guard lock(running().mutex);
       running().robots.erase(this);
     }
-    if (await_callbacks(kCallbackAtEndWithin)) return true;
+    const bool heard = await_callbacks(kCallbackAtEndWithin);
+    const bool saved = await_disk();
+    if (heard) return saved;
     robot.abandon_listeners();
     if (notices) notices->abandon();
     host::warn(
@@ -133,6 +137,14 @@ class Robot::Impl : public host::Unforked {
     return (!notices || notices->close(patience)) && heard;
   }
 
+  bool await_disk() {
+    if (robot.restraints().flush(kSaveWithin) && robot.await_log(kLogWithin)) return true;
+    host::warn(
+        "the robot has stopped, but its disk does not answer; its last restraints and records may "
+        "be lost, and the log's folder stays taken until the program ends");
+    return false;
+  }
+
   bool is_running() {
     const std::lock_guard lock(running().mutex);
     return running().robots.contains(this);
@@ -159,6 +171,7 @@ class Robot::Impl : public host::Unforked {
     running().braking = false;
     for (Impl* one : running().robots) one->robot.custodian().finish();
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
+    for (Impl* one : running().robots) one->await_disk();
   }
 };
 

@@ -128,9 +128,10 @@ Problem explain(Problem problem, const Refusal& refusal) {
   return problem;
 }
 
-void read_header(Fields& message, const Settings& settings) {
+// Gives the timestamp.
+std::string read_header(Fields& message, const Settings& settings) {
   message.count("headerId");
-  message.text("timestamp");
+  std::string timestamp = message.text("timestamp");
   if (!message.text("version").starts_with("2.")) {
     message.refuse(kMalformed, "version", "must be 2.x.x");
   }
@@ -138,6 +139,7 @@ void read_header(Fields& message, const Settings& settings) {
                                  std::pair("serialNumber", settings.serial_number)}) {
     if (message.text(key) != own) message.refuse(kMalformed, key, "must be " + in_quotes(own));
   }
+  return timestamp;
 }
 
 Action read_action(Fields& action) {
@@ -313,7 +315,7 @@ tl::expected<Order, Problem> read_order(std::string_view text, const Settings& s
     Fields message(json, "order");
     order.update = message.count("orderUpdateId");
     order.id = message.id("orderId");
-    read_header(message, settings);
+    order.timestamp = read_header(message, settings);
     order.nodes = OrderReader(settings).read_route(message);
     message.refuse_the_rest(settings);
     return order;
@@ -328,10 +330,10 @@ tl::expected<std::vector<Action>, Problem> read_instant_actions(std::string_view
   try {
     const Json json = parse_message(text, "instantActions");
     Fields message(json, "instantActions");
-    read_header(message, settings);
+    const std::string timestamp = read_header(message, settings);
     std::vector<Action> actions;
     for (Fields& action : message.list("actions", kMaxActions)) {
-      actions.push_back(read_action(action));
+      actions.emplace_back(read_action(action)).timestamp = timestamp;
     }
     return actions;
   } catch (const Refusal& refusal) {

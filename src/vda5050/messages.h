@@ -32,6 +32,9 @@ struct Action {
   std::string id;
   std::string type;
   std::string instruction;  // Only on a node.
+  std::string timestamp;    // Only of an instant action: its message's.
+
+  bool operator==(const Action&) const = default;
 };
 
 struct Edge {
@@ -60,6 +63,7 @@ struct Order {
   std::string id;
   std::uint32_t update = 0;
   std::vector<Node> nodes;  // The first is released.
+  std::string timestamp;
 
   // The references by which a fleet manager knows which of its messages is meant.
   [[nodiscard]] Problem problem(std::string type, std::string description) const;

@@ -51,10 +51,15 @@ class Robot {
   virtual void end_order(const std::string& reason) = 0;
   virtual std::optional<std::string> why_order_is_over() = 0;
   virtual TaskStatus status(TaskId task) = 0;
+  virtual bool awaits_log(TaskId task) = 0;
   virtual bool has_tasks() = 0;
   // These two touch only the fleet manager's own restraints.
   virtual void set_pause(bool paused) = 0;
   virtual void set_limit(const Edge& edge) = 0;
+  // What the next boot's Replays are to load.
+  virtual void save_replays(std::string text) = 0;
+  // A restart would find what set_pause() was last given, and all that was saved before that.
+  virtual bool has_saved_pause() = 0;
   virtual void warn(const std::string& sentence) = 0;
 };
 

@@ -181,7 +181,7 @@ void Route::cancel() {
 }
 
 void Route::clear_if_cancelled() {
-  if (!cancelled_) return;
+  if (!cancelled_ || (step_ == Step::kActing && robot_.awaits_log(task_))) return;
   if (step_ == Step::kActing) {
     const TaskStatus task = robot_.status(task_);
     if (task.state == TaskState::kDone) end_action(Progress::kFinished, task.reason);
@@ -227,6 +227,7 @@ bool Route::end_step(const Facts& facts) {
   if (!done && task.state != TaskState::kCurrent) return give_up(task.reason);
   const bool acts = step_ == Step::kActing;
   if (acts && done && !gave_way_) {
+    if (robot_.awaits_log(task_)) return false;
     end_action(Progress::kFinished, task.reason);
     return true;
   }

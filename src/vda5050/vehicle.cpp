@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::size_t kIdsRemembered = 2 * kMaxActions;
 constexpr std::size_t kMostRefusals = 32;
+// Updates may come each second, and the log's syncs share the disk.
+constexpr Duration kSaveReplaysEvery = 5s;
+constexpr const char* kRetained = "the broker retained it, so its age is unknown; send it again";
 
 template <typename T>
 void keep_latest(std::deque<T>& list, T one, std::size_t most) {
@@ -26,15 +29,41 @@ void Vehicle::on_message(const Facts& facts, std::string_view topic, std::string
   if (topic == "order") return on_order(facts, text, retained);
   const auto actions = read_instant_actions(text, settings_);
   if (!actions) return refuse(actions.error());
-  for (const Action& action : *actions) on_instant_action(facts.now, action, retained);
+  // Requests for a report would soon crowd the other messages out.
+  const bool only_asks = std::ranges::all_of(
+      *actions, [](const Action& one) { return one.type.ends_with("Request"); });
+  const char* old = only_asks ? (retained ? kRetained : nullptr)
+                              : why_old(topic, text, actions->front().timestamp, retained);
+  for (const Action& action : *actions) on_instant_action(facts.now, action, old);
+}
+
+const char* Vehicle::why_old(std::string_view topic, std::string_view text,
+                             const std::string& timestamp, bool retained) {
+  const bool is_replay = replays_.is_old(topic, text, timestamp);
+  replays_changed_ = true;
+  if (retained) return kRetained;
+  return is_replay ? "it came before, or is older than those that did; send it with a new headerId "
+                     "and timestamp"
+                   : nullptr;
+}
+
+void Vehicle::save_replays() {
+  robot_.save_replays(replays_.save());
+  replays_changed_ = false;
+}
+
+void Vehicle::set_pause(bool paused) {
+  save_replays();
+  robot_.set_pause(paused_ = paused);
 }
 
 void Vehicle::on_order(const Facts& facts, std::string_view text, bool retained) {
   auto order = read_order(text, settings_);
   if (!order) return refuse(order.error());
+  const char* old = why_old("order", text, order->timestamp, retained);
   if (route_.holds(*order)) return;
   const auto refuse_for = [&](const char* why) { refuse(order->problem("orderError", why)); };
-  if (retained) return refuse_for("the broker retained it, so its age is unknown; send it again");
+  if (old != nullptr) return refuse_for(old);
   const bool is_new = order->id != route_.order().id;
   if (is_new && std::ranges::count(past_orders_, order->id) > 0) {
     return refuse_for("an earlier order had that orderId; give it a new one");
@@ -48,35 +77,45 @@ void Vehicle::on_order(const Facts& facts, std::string_view text, bool retained)
   route_.take(*std::move(order), facts);
 }
 
-// A pause is obeyed however old it may be. Nothing else that may be old is.
-void Vehicle::on_instant_action(Instant now, const Action& action, bool retained) {
-  const auto is_this = [&](const ActionState& one) { return one.action.id == action.id; };
-  const bool is_repeat = std::ranges::count(past_actions_, action.id) > 0;
-  if (action.type != "startPause" || (is_repeat && paused_)) {
-    if (std::ranges::any_of(instant_, is_this)) return;
-    if (is_repeat || retained) {
-      return refuse(action, "instantActionError",
-                    is_repeat ? "an earlier action had that actionId; give it a new one"
-                              : "the broker retained it, so its age is unknown; send it again");
+// A pause is obeyed however old it may be. Nothing else that may be old is. A fleet manager that
+// has restarted may use its ids again, so for a cancellation only the same timestamp makes a
+// repeat.
+void Vehicle::on_instant_action(Instant now, const Action& action, const char* why_old) {
+  const bool id_is_used = std::ranges::count(past_actions_, action.id, &Action::id) > 0;
+  const bool is_repeat = std::ranges::count(past_actions_, action) > 0;
+  const bool is_listed = std::ranges::any_of(instant_, [&](const ActionState& one) {
+    return one.action.id == action.id && one.action.type == action.type;
+  });
+  const bool pauses = action.type == "startPause" && !(is_listed && paused_);
+  const bool cancels =
+      action.type == "cancelOrder" && route_.is_active() && !is_repeat && why_old == nullptr;
+  if (!pauses && !cancels) {
+    if (is_listed && !(action.type == "stopPause" && paused_)) return;
+    if (id_is_used || why_old != nullptr) {
+      return refuse(
+          action, "instantActionError",
+          id_is_used ? "an earlier action had that actionId; give it a new one" : why_old);
     }
   }
-  if (!is_repeat) keep_latest(past_actions_, action.id, kIdsRemembered);
-  std::erase_if(instant_, is_this);
+  if (!is_repeat) keep_latest(past_actions_, action, kIdsRemembered);
+  std::erase_if(instant_, [&](const ActionState& one) { return one.action.id == action.id; });
   keep_latest(instant_, {action, perform(now, action)}, kMaxActions);
 }
 
 Progress Vehicle::perform(Instant now, const Action& action) {
   if (action.type == "startPause") {
-    robot_.set_pause(paused_ = true);
+    set_pause(true);
   } else if (action.type == "cancelOrder" && route_.is_active()) {
     route_.cancel();
+    save_replays();
   } else if (action.type == "cancelOrder") {
     refuse(action, "noOrderToCancel", "the robot has no order");
     return Progress::kFailed;
   } else if (action.type == "stopPause") {
-    end_running("startPause", Progress::kFailed, "a stopPause came before the robot stood");
-    robot_.set_pause(paused_ = false);
-    return Progress::kFinished;
+    end_running("startPause", Progress::kFailed,
+                "a stopPause came before the robot stood, or had saved the pause");
+    set_pause(false);
+    return Progress::kRunning;
   } else if (std::ranges::count(kInstantActions, action.type) > 0) {
     due_.factsheet |= action.type == "factsheetRequest";
     return Progress::kFinished;
@@ -112,10 +151,16 @@ Vehicle::Due Vehicle::step(const Facts& facts) {
     due_.state = true;
     if (const auto dead_end = route_.dead_end()) robot_.warn(dead_end->description);
   }
+  if (replays_changed_ && facts.now >= saves_replays_at_) {
+    save_replays();
+    saves_replays_at_ = facts.now + kSaveReplaysEvery;
+  }
+  const bool saved = robot_.has_saved_pause();
+  if (saved) end_running("stopPause", Progress::kFinished);
   if (facts.rested_at > stops_from_) {
-    end_running("startPause", Progress::kFinished);
-    end_running("cancelOrder", Progress::kFinished);
+    if (saved) end_running("startPause", Progress::kFinished);
     route_.clear_if_cancelled();
+    if (!route_.is_active()) end_running("cancelOrder", Progress::kFinished);
   }
   if (told_at_ && facts.now - *told_at_ < kLeastStateGap) return {};
   const std::tuple news(facts.rested_at.has_value(), is_manual(), problems(facts));

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "vda5050/replays.h"
 #include "vda5050/route.h"
 
 namespace leash::vda5050 {
@@ -21,9 +22,13 @@ class Vehicle {
     bool factsheet = false;
   };
 
-  // `paused` is as the last boot left it.
-  Vehicle(const Settings& settings, Robot& robot, bool paused)
-      : settings_(settings), robot_(robot), route_(settings, robot), paused_(paused) {}
+  // `paused` and `replays` are as the last boot left them.
+  Vehicle(const Settings& settings, Robot& robot, bool paused, Replays replays = {})
+      : settings_(settings),
+        robot_(robot),
+        route_(settings, robot),
+        paused_(paused),
+        replays_(std::move(replays)) {}
 
   // `topic` is the last level. `retained` messages were sent at some time before the connection.
   void on_message(const Facts& facts, std::string_view topic, std::string_view text, bool retained);
@@ -31,6 +36,8 @@ class Vehicle {
   // Call it after each of those, after each new pose, and ten times a second. It says what to
   // publish now.
   Due step(const Facts& facts);
+  // For the end. Until then, the vehicle calls it.
+  void save_replays();
 
   [[nodiscard]] const Route& route() const { return route_; }
   [[nodiscard]] bool is_paused() const { return paused_; }
@@ -41,7 +48,11 @@ class Vehicle {
 
  private:
   void on_order(const Facts& facts, std::string_view text, bool retained);
-  void on_instant_action(Instant now, const Action& action, bool retained);
+  // Null if it is not.
+  const char* why_old(std::string_view topic, std::string_view text, const std::string& timestamp,
+                      bool retained);
+  void on_instant_action(Instant now, const Action& action, const char* why_old);
+  void set_pause(bool paused);
   Progress perform(Instant now, const Action& action);
   void end_running(std::string_view type, Progress progress, const std::string& result = {});
   void refuse(const Action& action, std::string type, std::string why);
@@ -51,10 +62,13 @@ class Vehicle {
   Robot& robot_;
   Route route_;
   bool paused_;
+  Replays replays_;
+  bool replays_changed_ = true;
+  Instant saves_replays_at_;
   std::deque<ActionState> instant_;
   std::deque<Problem> refusals_;  // Until an order is accepted.
   std::deque<std::string> past_orders_;
-  std::deque<std::string> past_actions_;
+  std::deque<Action> past_actions_;
   Instant stops_from_;  // The last pause or cancellation.
   Due due_;
   std::tuple<bool, bool, std::vector<Problem>> told_;

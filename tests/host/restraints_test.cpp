@@ -5,6 +5,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "host/robot/saved_pin.h"
 #include "io/disk/posix_disk.h"
 #include "log/rig/flaky_disk.h"
 #include "site/site.h"
@@ -399,6 +400,23 @@ TEST_F(RestraintsTest, ANoteIsNeverSavedBeforeTheRestraintsThatItTellsOf) {
   restraints.reset();
   EXPECT_THAT(disk.created.all(),
               testing::ElementsAre(testing::_, "restraints.json.new", "note.new"));
+}
+
+TEST_F(RestraintsTest, APinOutlastsARestartUnlessItsConfigChanges) {
+  const auto boot = [&](const char* configured) {
+    restart();
+    return SavedPin(*restraints, {configured}, [](const std::string&) {});
+  };
+  const robot::Pin canary{"a \"b\"\n", "v1"};
+  boot("v1").save(canary);
+  EXPECT_EQ(boot("v1").at_start(), canary);
+  EXPECT_EQ(boot("v2").at_start().version, "v2");
+  EXPECT_EQ(boot("v1").at_start().version, "v1");
+  boot("v1").save({});
+  EXPECT_EQ(boot("v1").at_start().version, "v1");
+  restraints.reset();
+  std::ofstream(spare / "model_pin") << "torn";
+  EXPECT_THAT(boot("").at_start().version, HasSubstr("cannot be read"));
 }
 
 TEST_F(RestraintsTest, AHoldWaitsForNoOtherFile) {

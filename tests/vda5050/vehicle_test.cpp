@@ -147,6 +147,85 @@ TEST_F(VehicleTest, OnlyANewStopPauseEndsAPause) {
   EXPECT_TRUE(paused);
 }
 
+TEST_F(VehicleTest, APauseAndItsEndAreFinishedOnlyOnceTheyAreSaved) {
+  for (const char* type : {"startPause", "stopPause"}) {
+    disk_works = false;
+    send(instant(type, type));
+    wait();
+    EXPECT_THAT(actions(), testing::EndsWith("RUNNING"));
+    disk_works = true;
+    wait();
+    EXPECT_THAT(actions(), testing::EndsWith("FINISHED"));
+  }
+}
+
+TEST_F(VehicleTest, AModelsDoneEndsAnActionOnlyOnceItIsLogged) {
+  Json order = line("a", 0, 0, 0, 0);
+  order["nodes"][0]["actions"] = {pick("p"), pick("q")};
+  send(order);
+  ASSERT_TRUE(tasks.finish_by_model(tasks.named("a/p")));
+  wait();
+  EXPECT_EQ(actions(), "RUNNING WAITING");
+  tasks.settle_models_ends(true);
+  wait();
+  ASSERT_TRUE(tasks.finish_by_model(tasks.named("a/q")));
+  send(instant("cancelOrder", "c"));
+  EXPECT_EQ(actions(), "FINISHED RUNNING RUNNING");
+  tasks.settle_models_ends(false);
+  wait();
+  EXPECT_EQ(actions(), "FINISHED FAILED FINISHED");
+}
+
+TEST_F(VehicleTest, AnIdThatIsUsedAgainCancelsAnOrderButEndsNoPause) {
+  send(line("a", 0, 0, 1, 1));
+  send(instant("stopPause", "0"));
+  send(instant("startPause", "1"));
+  send(instant("stopPause", "0"));
+  send(instant("stopPause", "1"));
+  EXPECT_TRUE(paused);
+  EXPECT_EQ(errors(), "instantActionError instantActionError");
+  ASSERT_NE(task(), "");
+  Json cancel = instant("cancelOrder", "1");
+  send(cancel);
+  EXPECT_EQ(task(), "");
+  send(line("b", 0, 0, 1, 1));
+  ASSERT_NE(task(), "");
+  cancel["timestamp"] = "2026-01-01T00:01:00.00Z";
+  send(cancel);
+  EXPECT_EQ(task(), "");
+}
+
+TEST(Vehicle, NoOldMessageFreesARestartedRobot) {
+  const std::string order = line("old", 0, 0, 1, 1).dump();
+  const std::string go_on = instant("stopPause", "old").dump();
+  const auto later = [](Json message) {
+    message["timestamp"] = "2026-01-02T00:00:00.00Z";
+    return message;
+  };
+  for (const std::size_t since : {std::size_t{1}, 2 * Replays::kKept}) {
+    Floor before;
+    before.hear("order", order);
+    before.hear("instantActions", go_on, true);
+    ASSERT_NE(before.task(), "");
+    for (std::size_t i = 0; i < since; ++i) {
+      before.send(later(line("other", 0, 0, 1, 1)));
+      before.send(later(instant("startPause", std::to_string(i))));
+    }
+    for (const std::string& saved : {before.replays, std::string("{")}) {
+      Floor after("", saved);
+      after.paused = true;
+      for (int twice = 0; twice < 2; ++twice) {
+        after.hear("order", order);
+        after.hear("instantActions", go_on);
+      }
+      EXPECT_EQ(after.task(), "");
+      EXPECT_TRUE(after.paused);
+      after.send(line("new", 0, 0, 1, 1));  // As by a clock that was set back.
+      EXPECT_NE(after.task(), "");
+    }
+  }
+}
+
 TEST_F(VehicleTest, ARetainedOrderIsNotDriven) {
   send(line("a", 0, 0, 1, 1), true);
   EXPECT_EQ(task(), "");

@@ -69,7 +69,10 @@ void Control::enter(const Event& event) {
     options_.tracker->hand_over(board_.now(), robot_->pilot(), shutting_down_);
   pass_on_answer(board_.now());
   robot_->tell_of_orders();
-  if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());
+  if (syncing_done_ && (done() || !robot_->pilot().is_syncing_done())) {
+    tasks_.settle_models_ends(!robot_->pilot().is_syncing_done());
+    set_syncing_done(false);
+  }
   next_timer_ = robot_->next_timer();
   if (obedience_ && obedience_->drives_outside_an_area()) {
     next_timer_ = std::min(next_timer_, board_.now() + kTickPeriod);
@@ -326,13 +329,12 @@ bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done)
   const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
   if (done) set_syncing_done(true);
-  Answer& answer = answer_.emplace(
-      Answer{task->second.first,
-             captured,
-             plan.model_version().name(),
-             {},
-             done && tasks_.finish(task->second.first, "the model said that it was done"),
-             task->second.second});
+  Answer& answer = answer_.emplace(Answer{task->second.first,
+                                          captured,
+                                          plan.model_version().name(),
+                                          {},
+                                          done && tasks_.finish_by_model(task->second.first),
+                                          task->second.second});
   for (const wire::NamedValue& named : plan.named()) answer.values[named.name()] = named.value();
   return !done || tasks_.head().task != nullptr;
 }

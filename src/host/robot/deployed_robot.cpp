@@ -53,6 +53,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       socket_(or_throw(io::open_outlets(loop, kAnyPort, config.interfaces))),
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_, spare_folder_for(config.log_folder)),
+      saved_pin_(restraints_, config.options.pin, voice.warn),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       orders_(config.log_folder / "orders"),
       host_(loop, network_, *disk_, base_, with_hooks(config), voice.warn),
@@ -208,6 +209,7 @@ void DeployedRobot::set_model(std::string version, std::string fallback) {
     throw std::invalid_argument(fits.error().message);
   const std::lock_guard lock(pin_mutex_);
   if (std::exchange(pin_, pin) == pin) return;
+  saved_pin_.save(pin);
   loop_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });
 }
 
@@ -242,6 +244,7 @@ Result<> DeployedRobot::reload_key() {
 
 RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   RobotOptions options = config.options;
+  options.pin = saved_pin_.at_start();
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.orders.store = orders_.open_copy(voice_.warn);
   options.orders.restrain = [this](const auto& change) { restraints_.change(change); };
@@ -266,11 +269,19 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
     if (syncing) outlet_.insist([synced = done_synced_.get_future().share()] { synced.wait(); });
   };
   options.on_answer = [this](const Answer& answer) {
-    const auto tell = [this, answer] { answer_listener_ ? answer_listener_(answer) : void(); };
+    const auto tell = [this, answer] {
+      const bool is_lost = answer.done && tasks().status(answer.task).state == TaskState::kDropped;
+      if (answer_listener_ && !is_lost) answer_listener_(answer);
+    };
     answer.done ? outlet_.insist(tell) : outlet_.offer(tell);
   };
   options.on_task_end = [this](const TaskStatus& status) {
-    outlet_.insist([this, status] { end_listener_ ? end_listener_(status) : void(); });
+    outlet_.insist([this, status] {
+      if (!end_listener_) return;
+      const TaskStatus settled =
+          status.state == TaskState::kDone ? tasks().status(status.id) : status;
+      end_listener_(settled.state == TaskState::kDropped ? settled : status);
+    });
   };
   return options;
 }

@@ -21,6 +21,7 @@
 #include "host/robot/motors/checked_base.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
+#include "host/robot/saved_pin.h"
 #include "io/net/secure_network.h"
 #include "io/warnings.h"
 #include "jpeg/frame_filter.h"
@@ -90,6 +91,8 @@ class DeployedRobot {
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
   void abandon_listeners() { outlet_.abandon(); }
 
+  // As in RobotHost.
+  bool await_log(Duration patience) { return host_.await_log(patience); }
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
   [[nodiscard]] CheckedBase& base() { return base_; }
@@ -138,6 +141,7 @@ class DeployedRobot {
   std::unique_ptr<io::Socket> socket_;
   io::SecureNetwork network_;
   Restraints restraints_;
+  SavedPin saved_pin_;
   CheckedBase base_;
   OrderFile orders_;
   RobotHost host_;

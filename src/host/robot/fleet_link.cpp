@@ -26,6 +26,18 @@ bool has_fleet_pause(Restraints& restraints) {
   return found;
 }
 
+constexpr const char* kReplaysFile = "vda5050_messages.json";
+
+vda5050::Replays load_replays(Restraints& restraints, const Voice& voice) {
+  vda5050::Replays replays;
+  if (const Result<> loaded = replays.load(restraints.open_note(kReplaysFile)); !loaded) {
+    voice.warn(fmt::format(
+        "{} cannot be read, so the fleet manager must send its first order and action twice: {}",
+        kReplaysFile, loaded.error().message));
+  }
+  return replays;
+}
+
 }  // namespace
 
 class FleetLink::Running final : vda5050::Robot {
@@ -34,7 +46,8 @@ class FleetLink::Running final : vda5050::Robot {
       : settings_(std::move(settings)),
         robot_(robot),
         voice_(std::move(voice)),
-        vehicle_(settings_, *this, has_fleet_pause(robot.restraints())),
+        vehicle_(settings_, *this, has_fleet_pause(robot.restraints()),
+                 load_replays(robot.restraints(), voice_)),
         broker_(settings_, {std::bind_front(&Running::connection, this),
                             std::bind_front(&Running::on_subscribed, this),
                             std::bind_front(&Running::on_message, this),
@@ -64,6 +77,7 @@ class FleetLink::Running final : vda5050::Robot {
     const std::lock_guard lock(mutex_);
     const vda5050::Facts now = facts();
     const auto due = vehicle_.step(now);
+    if (is_last) vehicle_.save_replays();
     if (due.factsheet) broker_.publish(reports_.factsheet(clock_.wall()));
     if (due.state || is_last) broker_.publish(reports_.state(clock_.wall(), vehicle_, now));
   }
@@ -132,11 +146,17 @@ class FleetLink::Running final : vda5050::Robot {
     return robot_.tasks().fleet_orders().over;
   }
   TaskStatus status(TaskId task) override { return robot_.tasks().status(task); }
+  bool awaits_log(TaskId task) override { return robot_.tasks().awaits_log(task); }
   bool has_tasks() override { return robot_.tasks().head().task != nullptr; }
   void warn(const std::string& sentence) override { warnings_.say(clock_.now(), sentence); }
 
   void set_pause(bool paused) override {
     robot_.restraints().change([&](orders::Set& set) { set.keep(fleet_pause(), paused); });
+    pause_receipt_ = robot_.restraints().ask_for_receipt();
+  }
+  bool has_saved_pause() override { return robot_.restraints().has_saved(pause_receipt_); }
+  void save_replays(std::string text) override {
+    robot_.restraints().set_note(kReplaysFile, std::move(text));
   }
 
   void set_limit(const vda5050::Edge& edge) override {
@@ -156,7 +176,8 @@ class FleetLink::Running final : vda5050::Robot {
   vda5050::Facts sensed_;
   bool has_news_ = false;
   std::condition_variable_any news_;
-  std::mutex mutex_;  // Guards the next three.
+  std::mutex mutex_;  // Guards the next four.
+  Restraints::Receipt pause_receipt_ = 0;
   io::Warnings warnings_{voice_.warn};
   vda5050::Vehicle vehicle_;
   vda5050::Reports reports_{settings_};

@@ -31,7 +31,9 @@ class RobotHost final : public wire::Node, private Board {
   };
   Visit control() { return {*this}; }
 
-  // Any thread may make these two calls.
+  // Any thread may make these three calls. After a false from the first, the log's thread is stuck
+  // in the disk, and the destructor would wait for it.
+  bool await_log(Duration patience) { return log_thread_.drain_while_moving(patience); }
   [[nodiscard]] BootId boot() const { return control_.boot(); }
   [[nodiscard]] Tasks& tasks() { return control_.tasks(); }
 

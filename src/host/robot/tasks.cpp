@@ -112,6 +112,24 @@ bool Tasks::finish(TaskId id, std::string reason) {
          take_out(id, TaskState::kDone, std::move(reason));
 }
 
+bool Tasks::finish_by_model(TaskId id) {
+  const std::lock_guard lock(mutex_);
+  if (open_.empty() || open_.front()->id != id) return false;
+  unlogged_.insert(id);
+  return take_out(id, TaskState::kDone, "the model said that it was done");
+}
+
+void Tasks::settle_models_ends(bool logged) {
+  const std::lock_guard lock(mutex_);
+  const std::set<TaskId> ids = std::exchange(unlogged_, {});
+  if (logged) return;
+  for (TaskStatus& status : ended_) {
+    if (!ids.contains(status.id)) continue;
+    status.state = TaskState::kDropped;
+    status.reason += ", but the robot shut down before its log had that";
+  }
+}
+
 bool Tasks::cancel(TaskId id) {
   const std::string reason = "the robot's software cancelled it";
   const std::lock_guard lock(mutex_);
@@ -163,6 +181,11 @@ TaskStatus Tasks::status(TaskId id) const {
   const auto ended = std::ranges::find(ended_, id, &TaskStatus::id);
   if (ended != ended_.end()) return *ended;
   return {id, TaskState::kUnknown, "a restart lost it, or it ended too long ago"};
+}
+
+bool Tasks::awaits_log(TaskId id) const {
+  const std::lock_guard lock(mutex_);
+  return unlogged_.contains(id);
 }
 
 TaskId Tasks::named(const std::string& name) const {

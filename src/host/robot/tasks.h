@@ -11,6 +11,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -74,6 +75,10 @@ class Tasks {
   Result<> insert(Task task);
   // True if that is the current task. The next, if any, takes its place.
   bool finish(TaskId id, std::string reason = "the robot's software finished it");
+  // As finish(). That end then awaits the log.
+  bool finish_by_model(TaskId id);
+  // The log has all such ends, or else has ended without them, and they then count as dropped.
+  void settle_models_ends(bool logged);
   // True if that task was current or queued.
   bool cancel(TaskId id);
   // Of a task that has ended, it does nothing.
@@ -100,6 +105,7 @@ class Tasks {
   [[nodiscard]] List open() const;
   [[nodiscard]] FleetOrders fleet_orders() const;
   [[nodiscard]] TaskStatus status(TaskId id) const;
+  [[nodiscard]] bool awaits_log(TaskId id) const;
   // As in Robot::find_task().
   [[nodiscard]] TaskId named(const std::string& name) const;
 
@@ -115,6 +121,7 @@ class Tasks {
   mutable std::mutex mutex_;
   List open_;
   std::deque<TaskStatus> ended_;
+  std::set<TaskId> unlogged_;
   std::atomic<std::uint64_t> cuts_ = 0;
   std::size_t goal_bytes_ = 0;
   FleetOrders orders_;

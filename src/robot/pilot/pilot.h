@@ -133,10 +133,8 @@ class Pilot {
   // Why they would be, of the causes that lie in the robot itself.
   [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
-  // A model's `done` is on its way to the disk.
-  [[nodiscard]] bool is_syncing_done() const {
-    return !done_ && feed_.has_unsynced(log::Record::kDone);
-  }
+  // A model's `done` has not reached the disk.
+  [[nodiscard]] bool is_syncing_done() const { return feed_.has_unsynced(log::Record::kDone); }
   [[nodiscard]] const RefusalCounts& refusals() const { return feed_.refusals(); }
   [[nodiscard]] Duration expected_sync() const { return feed_.sync_times().median(); }
   // The capture time of the newest plan that is about to start or has, unless it was cut short.

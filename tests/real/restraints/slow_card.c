@@ -1,0 +1,14 @@
+// Preloaded into a robot. A sync takes 200 ms while there is a file "slow", and waits while there is
+// one "hung".
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int slowly(long call, int file) {
+  if (access("slow", F_OK) == 0) usleep(200000);
+  while (access("hung", F_OK) == 0) usleep(10000);
+  return syscall(call, file);
+}
+
+int fsync(int file) { return slowly(SYS_fsync, file); }
+int fdatasync(int file) { return slowly(SYS_fdatasync, file); }
