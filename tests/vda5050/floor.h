@@ -71,7 +71,8 @@ inline nlohmann::json instant(const std::string& type, const std::string& id) {
 }
 
 struct Floor : Robot {
-  explicit Floor(const std::string& more = "") : settings(settings_from(kTable + more).value()) {
+  explicit Floor(const std::string& more = "", std::string saved = "")
+      : settings(settings_from(kTable + more).value()), replays(std::move(saved)) {
     move_to(0);
   }
 
@@ -80,7 +81,8 @@ struct Floor : Robot {
     vehicle.on_message(facts, topic, text, retained);
     wait();
   }
-  void send(const nlohmann::json& message, bool retained = false) {
+  void send(nlohmann::json message, bool retained = false) {
+    message["headerId"] = ++headers;
     hear(message.contains("actions") ? "instantActions" : "order", message.dump(), retained);
   }
   void move_to(double x, double theta = 0) {
@@ -110,12 +112,24 @@ struct Floor : Robot {
   void end_order(const std::string& reason) override { tasks.end_order(reason); }
   std::optional<std::string> why_order_is_over() override { return tasks.fleet_orders().over; }
   TaskStatus status(TaskId id) override { return tasks.status(id); }
+  bool awaits_log(TaskId id) override { return tasks.awaits_log(id); }
+  void save_replays(std::string text) override { replays = text; }
+  bool has_saved_pause() override { return disk_works; }
   bool has_tasks() override { return !task().empty(); }
   void set_pause(bool on) override { paused = on; }
   void set_limit(const Edge& edge) override { limit = edge.max_m_s; }
   void warn(const std::string& /*sentence*/) override {}
 
+  [[nodiscard]] Replays load_replays() const {
+    Replays loaded;
+    std::ignore = loaded.load(replays);
+    return loaded;
+  }
+
   const Settings settings;
+  std::string replays;
+  bool disk_works = true;
+  int headers = 0;
   host::Tasks tasks;
   std::uint64_t ids = 0;
   bool paused = false;
@@ -124,7 +138,7 @@ struct Floor : Robot {
   bool rests = true;
   bool sees = true;
   Facts facts;
-  Vehicle vehicle{settings, *this, false};
+  Vehicle vehicle{settings, *this, false, load_replays()};
   Reports reports{settings};
   Vehicle::Due due;
   nlohmann::json state;  // The last that was published.
