@@ -235,10 +235,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A clean exit did not repeat a last zero that was lost](last-zero-lost-at-exit.md) | fixed |
 | [A descriptor_base that was made before a fork never drove](base-made-before-fork.md) | fixed |
 | [A forked worker's Robot said nothing, if its parent had had one](forked-robot-is-mute.md) | fixed |
+| [A hold that was set just before `exit()` was lost](exit-loses-hold.md) | fixed |
 | [A listener's exit() cut short the brake of another exit()](listener-exit-cuts-brake.md) | fixed |
 | [A paused ROS robot that was told to exit sent no zero and did not sign off](sigterm-after-pause-no-sign-off.md) | fixed |
+| [A robot's program could not exit while a sync of its log hung](hung-log-blocks-exit.md) | fixed |
 | [A second close() returned while the robot still drove](second-close-returns-early.md) | fixed |
 | [A slow error hook crashed a Python program's exit](slow-error-hook-crashes-exit.md) | fixed |
+| [At an exit, listeners heard a `done` that the log never had](unlogged-done-told-at-exit.md) | fixed |
 | [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
 | [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
 | [exit() lost task ends, and hung if a listener called it](exit-and-listeners.md) | fixed |
@@ -316,6 +319,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The archive confirmed files that it had never synced](confirms-unsynced-copy.md) | fixed |
 | [The archive's default address failed without IPv6](archive-needs-ipv6.md) | fixed |
 | [The documented check of a sound archive failed](archive-notes-break-verify.md) | fixed |
+| [The fleet manager heard of a pick's end before the log had it](pick-reported-before-it-is-logged.md) | fixed |
 | [The image ring took the last room of a nearly full disk](ring-fills-last-room.md) | fixed |
 | [The log blamed the servers for a slow disk](slow-disk-blamed-in-log.md) | fixed |
 | [The manual gave a hundredth of what a card is sent](card-wear-understated.md) | fixed |
@@ -418,13 +422,20 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
+| [A `cancelOrder` with a used id was dropped in silence](cancel-with-used-id-reads-finished.md) | fixed |
 | [A base that subscribed again at once got full speed](restarted-base-gets-full-speed.md) | fixed |
 | [A cancel that carried the task's instruction was ignored](cancel-with-instruction-ignored.md) | fixed |
+| [A cancelled order's limit kept slowing the robot's own task](cancelled-edge-limit-slows-own-task.md) | fixed |
+| [A cancelled task drove the robot again after a restart](cancelled-task-drives-after-restart.md) | fixed |
+| [A centimetre of noise ended an edge's speed limit early](jitter-ends-edge-limit-early.md) | fixed |
 | [A clock that was ahead hid an outage](clock-ahead-hides-outage.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A delayed ROS instruction or task replaced a fleet manager's later order](delayed-instruction-replaces-fleet-order.md) | fixed |
 | [A delayed task dropped a later one that was queued](older-task-drops-later-queued-task.md) | fixed |
+| [A delayed task ended a park that was given again after it](second-park-keeps-tasks-id.md) | fixed |
 | [A delayed task replaced a later one whose clock was behind](older-task-replaces-slow-clocks-task.md) | fixed |
 | [A dispatcher's repeats ended a park after a restart](repeated-route-ends-park-after-restart.md) | fixed |
 | [A far area held a robot of 0.4.0 only if that started at the origin](old-robot-at-origin-held-by-far-area.md) | fixed |
+| [A fleet manager's order drove through a node's repeated parks](fleet-order-drives-through-repeated-park.md) | fixed |
 | [A forked child delays the news of a robot's death](forked-child-delays-last-will.md) | fixed |
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
@@ -437,11 +448,17 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
+| [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
 | [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
+| [A node's actions took the robot any distance past the end of its base](actions-add-up-past-the-base.md) | fixed |
 | [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
+| [A pause read `FINISHED` before it was saved, so a crash lifted it](finished-pause-is-lost-in-crash.md) | fixed |
+| [A pick that was done just before `cancelOrder` read `FAILED`](finished-pick-reads-failed.md) | fixed |
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A position that was found again traversed a node, and the pick ran 1.6 m from it](correction-picks-far-from-node.md) | fixed |
 | [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
+| [A refusal said that the other tasks went on, though all were dropped](refusal-says-tasks-go-on-but-parks.md) | fixed |
 | [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
 | [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
 | [A release that the radio delayed lifted a later stop](delayed-release-undoes-later-stop.md) | fixed |
@@ -452,6 +469,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A remote stop node could hide a radio's queue, or be missed for its clock](wrong-clock-hides-stop-nodes-queue.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A repeated stop by hand passed for a dead stop node's successor](hand-stop-waives-dead-scanner.md) | fixed |
 | [A replacement with `"after": null` was refused, and the old task drove on](null-after-drives-on.md) | fixed |
+| [A restart ended the pin of `set_model`](pin-ends-with-process.md) | fixed |
 | [A restart freed a robot on a keeper from an area's hold](reckoned-pose-escapes-area.md) | fixed |
 | [A restart lifted a hold in C++ and Python](restart-lifts-library-hold.md) | fixed |
 | [A restart of the base's driver freed a ROS robot from an area's hold](odometry-reset-escapes-area.md) | fixed |
@@ -460,6 +478,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
+| [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -470,6 +489,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A stop node that was respawned at once held the robot for good](respawned-stop-node-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A stop source that came back took a dead one's place](waived-source-replaces-dead-one.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A stop waited for the timeout of a base that reported a command late](stop-ignored-after-late-hand-on.md) | fixed |
+| [A task that named an older state ended a later park](stale-replaces-ends-later-park.md) | fixed |
+| [A task that the fleet manager cancelled blamed the robot's software](cancel-order-blames-own-software.md) | fixed |
 | [A task that the radio delayed ended a later park](delayed-task-ends-later-park.md) | fixed |
 | [A task that was put `first` did not count as an order](first-task-is-not-an-order.md) | fixed |
 | [A task that was queued after an old park ended a later one](task-after-own-park-ends-later-park.md) | fixed |
@@ -487,17 +508,24 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a skipped tick, no stop reached a base that only knows a timeout](stop-ignored-after-skip.md) | fixed |
 | [After a step back and a restart, a node's old order ended its own later park](step-and-restart-end-own-nodes-park.md) | fixed |
 | [After a step back, the robot's own dispatcher was refused for a minute](step-back-refuses-tasks.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [After an inserted task, an order drove along its slow edge at full speed](slow-edge-driven-fast-after-own-task.md) | fixed |
 | [After rediscovery, a publisher's older message replaced its last](older-latched-order-wins.md) | fixed |
 | [After the wall clock stepped back, a leased stop node's death went unseen](clock-step-hides-dead-stop-node.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [An `insert_task` on arrival left the order's last drive behind](inserted-task-orphans-last-drive.md) | fixed |
+| [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order that waited in a queue for over 5 s lifted a later hold or stop](queued-order-counts-as-fresh.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
+| [An update made a robot do its last node's pick again](update-repeats-joining-pick.md) | fixed |
+| [An update was refused once a pick had moved the robot by a metre](update-refused-after-action-moved.md) | fixed |
 | [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
+| [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
 | [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [On ROS, the robot's software could not end an order's task](ros-cannot-end-orders-task.md) | fixed |
 | [One `without` could outlast a restart](first-waiver-outlasts-restart.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One early stamp stalled the robot for a minute and a half](one-early-stamp-stalls-ros.md) | fixed |
 | [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
@@ -511,6 +539,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
+| [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
@@ -519,6 +548,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
 | [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
 | [`--wait` and status counted the wrong robots for an area](two-number-state-is-in-every-area.md) | fixed |
+| [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
 
 ## Pacing
 
