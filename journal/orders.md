@@ -34,11 +34,11 @@ that knows more than it does. The first idea was that they keep only a digest. T
 relay that lost its disk would stand for good, and one stolen robot could claim any digest. Sealed copies also bring back an order that reached a
 robot and no relay's disk, which `list` could otherwise never show.
 
-What is left is an assumption, in docs/orders.md. `catch_up = "relays"` removes it, and is off by default for the reasons above.
+That rests on servers which have kept the book. It is now `catch_up = "anyone"`, and [a quorum](quorum.md) is the default.
 
 ## Checks
 
-**The model,** spec/orders.pml, has 1.2 million states, and each of its eight rules is needed. It found one flaw. A relay counted a peer as heard
+**The model,** spec/orders.pml, found one flaw in this design. A relay counted a peer as heard
 for good. It could hear A, miss an order that A and B then confirmed, hear B after a wipe, and believe that it had heard all. Now a peer counts
 only if it was heard in the last 3 s. The model has no time, so it treats a relay that has begun to catch up as one that is running and cut off.
 

@@ -423,6 +423,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
 | [A `cancelOrder` with a used id was dropped in silence](cancel-with-used-id-reads-finished.md) | fixed |
+| [A bare handshake passed for catching up](handshake-passes-for-catching-up.md) | fixed |
 | [A base that subscribed again at once got full speed](restarted-base-gets-full-speed.md) | fixed |
 | [A cancel that carried the task's instruction was ignored](cancel-with-instruction-ignored.md) | fixed |
 | [A cancelled order's limit kept slowing the robot's own task](cancelled-edge-limit-slows-own-task.md) | fixed |
@@ -460,6 +461,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
 | [A refusal said that the other tasks went on, though all were dropped](refusal-says-tasks-go-on-but-parks.md) | fixed |
 | [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
+| [A relay that slept, or was cut off, steered through a confirmed hold](woken-relay-steers-through-hold.md) | fixed |
+| [A relay that waited to catch up asked for no server](empty-pool-not-wanted-after-restart.md) | fixed |
+| [A relay with an empty book steered through a confirmed hold](empty-relay-steers-through-hold.md) | fixed |
 | [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
 | [A release that the radio delayed lifted a later stop](delayed-release-undoes-later-stop.md) | fixed |
 | [A release that was left running lifted a stop after DDS restarted](release-outlives-new-readers.md) | fixed |
@@ -475,12 +479,15 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restart of the base's driver freed a ROS robot from an area's hold](odometry-reset-escapes-area.md) | fixed |
 | [A restarted base got a jump if odometry had a node of its own](restarted-base-with-separate-odometry.md) | fixed |
 | [A restored backup made the limit zero](restore-zeroes-limit.md) | fixed |
+| [A restored relay obeyed a revoked operator](revoked-key-lifts-hold-after-restore.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
 | [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
+| [A robot's old copy vouched for a restored relay](stale-copy-vouches-for-stale-relay.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A site that went from two relays to one confirmed no more orders](last-relay-never-forgets-its-peer.md) | fixed |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A stop by `ros2 topic pub --once` could be lost](stop-once-can-be-lost.md) | fixed |
@@ -533,6 +540,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One waiver could forget a stop source for good](one-waiver-forgets-stop-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
+| [Relays forgot each other until the first order](wait-passes-over-forgotten-relay.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
 | [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
@@ -549,6 +557,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
 | [`--wait` and status counted the wrong robots for an area](two-number-state-is-in-every-area.md) | fixed |
 | [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
+| [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |
 
 ## Pacing
 

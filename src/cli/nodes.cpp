@@ -40,10 +40,16 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
                         config.orders_file);
   const ops::Port http = TRY(open_http(config.http));
   const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
-  const host::Signals signals(
+  host::Signals signals(
       loop, [&] { relay.drain(); },
       host::keyring_reloader(loop, config.keyring_file, config.keyring,
                              [&](io::Keyring keyring) { relay.set_keyring(std::move(keyring)); }));
+  // What counts is the file, since the next start reads that.
+  signals.watch(config.keyring_file, [&] {
+    const auto keyring = config::Document::load(config.keyring_file).and_then(io::parse_keyring);
+    if (!keyring) return;
+    loop.post([&relay, lists = io::lists_operator(*keyring)] { relay.set_lists_operator(lists); });
+  });
   host::inform(fmt::format("relay {} listens on {}, and serves HTTP on {}", config.options.name,
                            config.listen, http.address()));
   loop.run();

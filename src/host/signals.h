@@ -29,8 +29,13 @@ class Signals {
   // From now on a change to that file counts as a SIGHUP. A container gets no signal when a mounted
   // secret is renewed.
   void watch(std::filesystem::path file) {
-    watched_ = std::move(file);
+    watch(std::move(file), [this] { reload(); });
     has_changed();
+  }
+  // Or it calls `on_change` instead, on the other thread, and once at the start.
+  void watch(std::filesystem::path file, std::function<void()> on_change) {
+    watched_ = std::move(file);
+    on_change_ = std::move(on_change);
     looking_.set(loop_.clock().now() + kLookPeriod);
   }
 
@@ -39,7 +44,7 @@ class Signals {
   static void defer_reloads() { mask_reloads(SIG_BLOCK); }
 
  private:
-  static constexpr Duration kLookPeriod = 2s;
+  static constexpr Duration kLookPeriod = 250ms;
 
   bool has_changed() {
     std::error_code absent;
@@ -49,7 +54,7 @@ class Signals {
 
   void look() {
     reader_.offer([this] {
-      if (has_changed()) reload();
+      if (has_changed()) on_change_();
     });
     looking_.set(loop_.clock().now() + kLookPeriod);
   }
@@ -70,6 +75,7 @@ class Signals {
   io::Loop& loop_;
   const std::function<Result<>()> reload_keys_;
   std::filesystem::path watched_;
+  std::function<void()> on_change_;
   std::filesystem::file_time_type written_;
   io::Timer looking_{loop_, [this] { look(); }};
   Outlet reader_{{}, "leash-keys"};

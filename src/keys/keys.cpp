@@ -178,6 +178,11 @@ bool is_retired_secret(std::string_view entry_name) {
   return entry_name.starts_with(kRetiredSecretPrefix);
 }
 
+bool lists_operator(const Keyring& keyring) {
+  return std::ranges::any_of(
+      keyring.nodes, [](const auto& entry) { return entry.second.role == wire::Role::kOperator; });
+}
+
 std::size_t count_nodes(const Keyring& keyring) {
   return std::ranges::count_if(keyring.nodes,
                                [](const auto& entry) { return !is_retired_secret(entry.first); });

@@ -106,6 +106,8 @@ void revoke_all_keys(Keyring::Node& node, std::uint32_t date);
 void retire_secrets(Keyring& keyring);
 bool is_retired_secret(std::string_view entry_name);
 std::size_t count_nodes(const Keyring& keyring);
+// Even a revoked one, whose orders may stand.
+bool lists_operator(const Keyring& keyring);
 
 // The secret behind a claim, or why the keyring refuses it.
 Result<Secret> admit(const Keyring& keyring, const Claim& claim);

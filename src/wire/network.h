@@ -80,6 +80,12 @@ class Network {
   // The server or relay at its far end has said which keys it knows to be withdrawn, and this relay
   // now refuses them all. Until then this relay may be a restored one, with a revoked robot.
   [[nodiscard]] virtual bool is_cleared(LinkId /*link*/) const { return true; }
+  // Some server has done so, since this relay started.
+  [[nodiscard]] virtual bool has_servers_list() const { return true; }
+  // Names the key that the far end dialled with, and holds no secret.
+  [[nodiscard]] virtual std::string key_at(LinkId /*link*/) const { return {}; }
+  // Whether this relay would take that key now.
+  [[nodiscard]] virtual bool admits(const std::string& /*key*/) const { return true; }
 };
 
 // A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with
@@ -95,6 +101,8 @@ class Node {
   virtual void on_datagram(Instant now, LinkId link, std::string_view datagram) = 0;
   virtual void on_timer(Instant now) = 0;
   [[nodiscard]] virtual Instant next_timer() const = 0;
+  // False for a relay that waits for the others, which may know of more withdrawn keys.
+  [[nodiscard]] virtual bool vouches_for_keys() const { return true; }
 };
 
 }  // namespace leash::wire

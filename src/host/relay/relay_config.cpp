@@ -1,5 +1,7 @@
 #include "host/relay/relay_config.h"
 
+#include <algorithm>
+
 #include "host/common_config.h"
 #include "host/order_file.h"
 #include "io/net/address.h"
@@ -20,8 +22,14 @@ std::string orders_file_name(std::string_view relay) {
 void read_order_keys(config::Table root, RelayConfig& config) {
   using enum relay::CatchUp;
   relay::OrderOptions& orders = config.options.orders;
-  orders.catch_up = root.choice("catch_up", orders.catch_up,
-                                {{"anyone", kAnyone}, {"relays", kRelays}, {"alone", kAlone}});
+  orders.catch_up = root.choice(
+      "catch_up", orders.catch_up,
+      {{"members", kMembers}, {"relays", kRelays}, {"anyone", kAnyone}, {"alone", kAlone}});
+  orders.lists_operator = io::lists_operator(config.keyring);
+  orders.retired = root.texts("retired");
+  if (std::ranges::count(orders.retired, config.options.name) > 0) {
+    root.refuse("retired", "names this relay; take that name out, or do not start this relay");
+  }
   if (orders.catch_up == kRelays && config.options.relays.empty()) {
     root.refuse("catch_up", "needs `relays` to list the other relays");
   }

@@ -33,6 +33,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
 
   // Links whose keys this refuses end at once.
   void set_keyring(io::Keyring keyring);
+  void set_lists_operator(bool lists) { node_.set_lists_operator(lists); }
   [[nodiscard]] std::uint32_t steered() const { return node_.steered(); }
 
   // As in ask().

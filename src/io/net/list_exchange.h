@@ -44,6 +44,7 @@ class ListExchange {
   Outcome take(Party& party, const Session& session, std::string_view datagram);
   // As wire::Network::is_cleared().
   [[nodiscard]] bool is_cleared(const Party& party) const;
+  [[nodiscard]] bool is_informed() const { return informed_; }
   // An order that a restored relay took from a revoked key would spread, and stand. So a relay that
   // has just started awaits a server's list, but not for long: a fleet with no servers can be held.
   [[nodiscard]] bool may_hear_operators() const;

@@ -144,7 +144,7 @@ class SecureNetwork::Links final : public wire::Sessions {
     Link* const link = find(id);
     if (link == nullptr) return;
     // Only on links that the node uses, since a link's first datagram replaces its forerunner.
-    if (link->lists) {
+    if (link->lists && (!is_archive(link->peer) || node_->vouches_for_keys())) {
       const std::string offer = lists_.offer(*link->lists, *link);
       if (!offer.empty()) send_in(id, offer, wire::Mark::kNever);
     }
@@ -162,6 +162,16 @@ class SecureNetwork::Links final : public wire::Sessions {
   bool is_cleared(LinkId id) {
     const Link* const link = find(id);
     return link != nullptr && link->lists && lists_.is_cleared(*link->lists);
+  }
+
+  std::string key_at(LinkId id) {
+    const Link* const link = find(id);
+    return link == nullptr ? "" : to_string(link->dialler);
+  }
+
+  bool admits(const std::string& key) {
+    const Result<Claim> claim = parse_claim(key);
+    return claim && endpoint_.goes_by(*claim);
   }
 
  private:
@@ -523,5 +533,8 @@ wire::InterfaceUse SecureNetwork::interface_use(LinkId link) const {
 }
 bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
 bool SecureNetwork::is_cleared(LinkId link) const { return links_->is_cleared(link); }
+bool SecureNetwork::has_servers_list() const { return links_->lists().is_informed(); }
+std::string SecureNetwork::key_at(LinkId link) const { return links_->key_at(link); }
+bool SecureNetwork::admits(const std::string& key) const { return links_->admits(key); }
 
 }  // namespace leash::io

@@ -97,6 +97,9 @@ class SecureNetwork final : public wire::Network {
   [[nodiscard]] wire::InterfaceUse interface_use(LinkId link) const override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;
   [[nodiscard]] bool is_cleared(LinkId link) const override;
+  [[nodiscard]] bool has_servers_list() const override;
+  [[nodiscard]] std::string key_at(LinkId link) const override;
+  [[nodiscard]] bool admits(const std::string& key) const override;
 
  private:
   class Links;

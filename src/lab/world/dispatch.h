@@ -35,7 +35,8 @@ inline relay::Options relay_options(const Scenario& scenario, NodeIndex node, st
           .relays = std::move(relays),
           .max_wait = scenario.relays.max_wait,
           .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
-          .ride = scenario.relays.ride};
+          .ride = scenario.relays.ride,
+          .orders = {.lists_operator = !scenario.orders.empty()}};
 }
 
 inline server::Options server_options(const Scenario& scenario, NodeIndex node,

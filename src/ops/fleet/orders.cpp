@@ -154,8 +154,8 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
       findings.push_back(
           {none_steers ? Level::kFault : Level::kWarning, "orders_unknown",
            fmt::format("{} steers no robot, since it may have missed an order. Start the relays "
-                       "that it waits for ({}). If they are gone for good, write catch_up = "
-                       "\"alone\" in its config.",
+                       "that it waits for ({}). If they are gone for good, name them in "
+                       "`retired` in its config.",
                        name, as_text(fmt::to_string(fmt::join(relay.awaited(), ", "))))});
     }
     if (!relay.orders_unsaved().empty()) {

@@ -167,12 +167,7 @@ void Marshal::describe(Instant now, View& view) const {
   OrdersView& shown = view.orders;
   shown.disk_trouble = replica_.disk_trouble();
   shown.catching_up = !replica_.steers();
-  if (shown.catching_up) {
-    for (const wire::OrderReport::Holder& relay : replica_.holders(now, 0)) {
-      if (relay.state() == wire::OrderReport::Holder::UNHEARD)
-        shown.awaited.push_back(relay.name());
-    }
-  }
+  if (shown.catching_up) shown.awaited = replica_.awaited(now);
   shown.in_force.assign(replica_.book().orders().begin(), replica_.book().orders().end());
   for (RobotView& seen : view.robots) {
     if (const RobotLink* robot = fleet_.find(seen.name)) describe(now, *robot, seen);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "wire/orders.pb.h"
 
@@ -11,18 +12,22 @@ namespace leash::relay {
 
 // Whose word a relay needs before it steers.
 enum class CatchUp : std::uint8_t {
-  // The other relays', or else that of robots and servers. None, if it finds no trace of any order.
-  kAnyone,
-  // Only the other relays', so nothing rests on servers' disks. It is off by default, since a relay
-  // that starts while all others are down would stand even where no order was ever given. Turn it
-  // on where a missed hold is worse than a standing fleet (journal/orders.md).
+  kMembers,  // The other relays', at a site that gives orders.
+  // The same at any site, so that a restored relay also learns of withdrawn keys first. It is off
+  // by default, since a relay that starts while another is dead would stand even where nobody gives
+  // orders. Turn it on where a revoked robot is worse than a standing fleet (journal/quorum.md).
   kRelays,
+  // Or else that of robots and servers, so a site starts with a dead relay. It is off by default,
+  // since those may have missed a hold too. Turn it on where a standing fleet is worse than that.
+  kAnyone,
   kAlone,  // There are no others, whatever it remembers.
 };
 
 struct OrderOptions {
-  CatchUp catch_up = CatchUp::kAnyone;
-  wire::Kept kept;  // What its disk held at the start.
+  CatchUp catch_up = CatchUp::kMembers;
+  std::vector<std::string> retired;  // Relays that are gone for good, by name or as in `relays`.
+  bool lists_operator = false;       // Its keyring does, so its site gives orders.
+  wire::Kept kept;                   // What its disk held at the start.
   // It must not wait. Relay::on_orders_saved() answers it, or a later one. By default, never.
   std::function<void(const wire::Kept&, std::uint64_t digest)> save = [](auto&&...) {};
   // Proves to the site's relays that an edition is a relay's.

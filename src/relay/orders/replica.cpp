@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "wire/stamp.h"
+
 namespace leash::relay {
 namespace {
 
@@ -15,31 +17,70 @@ constexpr Duration kPeerSilence = 3s;
 // Time for the relays, and then for all robots and servers that are running, to speak.
 constexpr Duration kWitnessesWait = 2s;
 constexpr Duration kTimeToBeFound = 3s;
-constexpr Duration kRetiredAfter = 24h;
+constexpr Duration kSeedsPeriod = 400ms;
+// Another relay's clock may be slower.
+constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
 }  // namespace
 
-bool Replica::Peer::is_here(Instant now) const {
-  return link != LinkId{} && now - heard < kPeerSilence;
-}
+bool Replica::Peer::is_here(Instant now) const { return now - heard < kPeerSilence; }
 
-Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh, bool has_seeds)
+Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh,
+                 const wire::Network& network)
     : name_(std::move(name)),
       options_(std::move(options)),
       mesh_(mesh),
+      network_(network),
+      started_(now),
       found_by_(now + kTimeToBeFound),
-      has_seeds_(has_seeds) {
+      has_seeds_(!mesh.seeds().empty()),
+      next_look_at_seeds_(now) {
   const wire::Kept kept = std::exchange(options_.kept, {});
   history_.merge(kept.history());
+  aside_.assign(kept.aside().begin(), kept.aside().end());
   for (const wire::Kept::Site& site : kept.sites()) take(now, site.edition());
-  steers_ = book_.empty() && options_.catch_up != CatchUp::kRelays;
+  members_.set_seeds(mesh_.seeds());
+  certainty_ = Certainty(gives_orders());
+  review(now);
   publish();
 }
 
 void Replica::give(Instant now, const wire::Order& order) {
-  began_here_ |= book_.empty();
   if (book_.give(order)) on_change(now);
-  review(now);
+}
+
+void Replica::put_aside(const wire::Order& order, const std::string& key) {
+  if (book_with_aside().find(orders::id_of(order)) != nullptr) return;
+  wire::Kept::Aside& entry = aside_.emplace_back();
+  *entry.mutable_order() = order;
+  entry.set_key(key);
+  save();
+}
+
+bool Replica::take_back(orders::Id id, const std::string& key) {
+  const auto is_it = [&](const wire::Kept::Aside& entry) {
+    return orders::id_of(entry.order()) == id && entry.key() == key;
+  };
+  if (std::erase_if(aside_, is_it) == 0) return false;
+  save();
+  return true;
+}
+
+void Replica::take_aside(Instant now) {
+  wire::Book admitted;
+  for (const wire::Kept::Aside& entry : std::exchange(aside_, {})) {
+    if (network_.admits(entry.key())) *admitted.add_orders() = entry.order();
+  }
+  book_.merge(admitted) ? on_change(now) : save();
+}
+
+orders::Book Replica::book_with_aside() const {
+  orders::Book book = book_;
+  if (aside_.empty()) return book;
+  wire::Book aside;
+  for (const wire::Kept::Aside& entry : aside_) *aside.add_orders() = entry.order();
+  book.merge(aside);
+  return book;
 }
 
 void Replica::lift(Instant now, const wire::History::Entry& entry) {
@@ -57,16 +98,16 @@ void Replica::lift(Instant now, const wire::History::Entry& entry) {
 }
 
 void Replica::take(Instant now, const wire::Edition& edition) {
-  // Once it is sure, only a relay's own word counts, or retired ones would never be forgotten.
-  for (const std::string& relay : edition.relays()) {
-    const bool wanted = !sure_ && options_.catch_up != CatchUp::kAlone && relay != name_;
-    if (wanted && peers_.size() < wire::kMaxRelays) peers_[relay];
+  // A robot's copy may be years old, so it is the last resort.
+  if (!certainty_.was_sure() && !trusts_) {
+    for (const std::string& relay : edition.relays()) members_.add(relay);
   }
   if (book_.merge(edition.book())) on_change(now);
 }
 
 void Replica::on_change(Instant now) {
   ++version_;
+  changed_ = now;
   digests_.push_front(book_.digest());
   if (digests_.size() > kDigestsKept) digests_.pop_back();
   std::erase_if(arrivals_, [&](const auto& entry) { return book_.is_lifted(entry.first); });
@@ -85,45 +126,76 @@ wire::Edition Replica::edition() const {
   wire::Edition edition;
   *edition.mutable_book() = book_.message();
   // All relays of a site then seal the same bytes, and robots need not save each one's.
-  std::set<std::string> names{name_};
-  for (const std::string& name : std::views::keys(peers_)) names.insert(name);
+  const std::set<std::string> names = members_.names();
   edition.mutable_relays()->Add(names.begin(), names.end());
-  edition.set_sure(sure_);
+  edition.set_sure(certainty_.was_sure() || trusts_);
   return edition;
 }
 
 wire::OrderMark Replica::mark() const {
   wire::OrderMark mark;
   mark.set_digest(book_.digest());
-  mark.set_sure(sure_);
-  mark.set_saved(saved_);
+  mark.set_sure(is_sure());
+  // One that only trusts must vouch for no relay that asks for more.
+  mark.set_was_sure(certainty_.was_sure() && certainty_.sure() == is_sure());
+  if (promised_ != kUnbound) mark.set_must_hear(promised_);
+  if (gives_orders()) mark.set_members(members_news_.order_news().members().digest());
+  mark.set_saved(settled_);
   mark.set_history(history_.digest());
   return mark;
 }
 
 void Replica::publish() {
-  ++editions_;
-  edition_.Clear();
-  wire::SealedEdition& sealed = *edition_.mutable_order_news()->add_editions();
+  mesh_.set_order_mark(mark());
+  wire::Envelope next;
+  wire::SealedEdition& sealed = *next.mutable_order_news()->add_editions();
   sealed.set_edition(edition().SerializeAsString());
   sealed.set_seal(options_.seal(sealed.edition()));
-  mesh_.set_order_mark(mark());
+  if (next.SerializeAsString() == edition_.SerializeAsString()) return;
+  edition_ = std::move(next);
+  ++editions_;
+}
+
+void Replica::publish_members() {
+  *members_news_.mutable_order_news()->mutable_members() = members_.news(promised_);
+  for (Peer& peer : std::views::values(peers_)) peer.members_feed.hurry();
 }
 
 void Replica::save() {
   *history_news_.mutable_order_news()->mutable_history() = history_.message();
   mesh_.set_order_mark(mark());
-  if (book_.empty() || !started_) return;
+  if (!may_save_) return;
   wire::Kept kept;
   *kept.add_sites()->mutable_edition() = edition();
   *kept.mutable_history() = history_.message();
-  options_.save(kept, book_.digest());
+  *kept.mutable_members() = members_.kept();
+  kept.mutable_aside()->Add(aside_.begin(), aside_.end());
+  has_file_ |= !book_.empty() || !aside_.empty() || !kept.members().members().empty();
+  if (has_file_) options_.save(kept, book_.digest());
 }
 
 void Replica::on_saved(std::uint64_t digest, const Result<>& saved) {
   saved_ = saved ? digest : 0;
   disk_trouble_ = saved ? "" : saved.error().message;
-  tell_peers();
+  settle(reviewed_);
+  if (!book_.empty()) tell_peers();
+}
+
+// A member that lacks the book may still steer on an echo from here, even one of the last boot.
+// Of two members, each has to save an order anyway. True if there is news for the others.
+bool Replica::settle(Instant now) {
+  if (settled_ == saved_) return false;
+  const auto may_steer_without_it = [&](const auto& member) {
+    const auto peer = peers_.find(member.first);
+    if (member.second == kUnbound) return false;
+    if (peer == peers_.end()) return now < started_ + kEchoIsOver;
+    return version_of(peer->second.mark.digest()) < version_of(saved_) &&
+           now < std::min(peer->second.heard, changed_) + kEchoIsOver;
+  };
+  const bool waits = saved_ != 0 && members_.size() > 2 &&
+                     std::ranges::any_of(members_.others(), may_steer_without_it);
+  if (!waits) settled_ = saved_;
+  return !waits;
 }
 
 void Replica::tell_peers() {
@@ -142,21 +214,31 @@ std::optional<BookVersion> Replica::version_of(std::uint64_t digest) const {
   return version_ - (found - digests_.begin());
 }
 
-void Replica::on_peer(Instant now, LinkId link, const wire::OrderMark* mark) {
+Replica::Peer* Replica::on_peer(Instant now, LinkId link, const wire::OrderMark* mark) {
   const std::string& name = mesh_.name_at(link);
-  if (name == name_ || (peers_.size() >= wire::kMaxRelays && !peers_.contains(name))) return;
-  const auto [entry, is_new] = peers_.try_emplace(name);
-  Peer& peer = entry->second;
+  if (name == name_ || (peers_.size() >= wire::kMaxRelays && !peers_.contains(name)))
+    return nullptr;
+  Peer& peer = peers_[name];
   peer.link = link;
   peer.heard = now;
   peer.mark = mark != nullptr ? *mark : wire::OrderMark();
   peer.speaks = mark != nullptr;
-  if (is_new) {
-    publish();
-    save();
-  }
-  serve_peer(now, peer);
+  return &peer;
+}
+
+void Replica::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
+  Peer* peer = on_peer(now, link, hello.has_orders() ? &hello.orders() : nullptr);
+  if (peer == nullptr) return;
   review(now);
+  members_.on_greeting(mesh_.name_at(link), hello.address(),
+                       peer->mark.has_must_hear() ? peer->mark.must_hear() : kUnbound);
+  if (!is_sure()) members_.set_seeds(mesh_.seeds());
+  // Only an echo has a date. A greeting may have lain in the socket while this relay slept.
+  const Instant sent = wire::to_instant(hello.sent_us());
+  if (hello.is_echo() && sent > peer->newest.sent && sent <= now)
+    peer->newest = {sent, link, peer->mark};
+  review(now);
+  serve_peer(now, *peer);
 }
 
 void Replica::on_peer_news(Instant now, LinkId link, const wire::OrderNews& news) {
@@ -164,7 +246,13 @@ void Replica::on_peer_news(Instant now, LinkId link, const wire::OrderNews& news
     if (wire::Edition edition; edition.ParseFromString(sealed.edition())) take(now, edition);
   }
   if (news.has_history() && history_.merge(news.history())) save();
-  if (news.has_mark()) return on_peer(now, link, &news.mark());
+  if (const auto peer = peers_.find(mesh_.name_at(link));
+      news.has_members() && peer != peers_.end()) {
+    members_.merge(news.members());
+    peer->second.members_taken = news.members().digest();
+  }
+  if (Peer* peer = news.has_mark() ? on_peer(now, link, &news.mark()) : nullptr)
+    serve_peer(now, *peer);
   review(now);
 }
 
@@ -176,6 +264,9 @@ void Replica::serve_peer(Instant now, Peer& peer) {
   const bool lacks_history =
       peer.mark.digest() == book_.digest() && peer.mark.history() != history_.digest();
   peer.history_feed.serve(now, lacks_history && history_.digest() != 0, history_news_, *channel);
+  const bool has_other_members =
+      peer.mark.members() != members_news_.order_news().members().digest();
+  peer.members_feed.serve(now, gives_orders() && has_other_members, members_news_, *channel);
 }
 
 bool Replica::on_mark(OrderParty& party, const wire::OrderMark& mark) {
@@ -214,86 +305,129 @@ void Replica::on_server_news(Instant now, OrderParty& server, const wire::OrderN
 void Replica::serve(Instant now, OrderParty& party, wire::Channel& channel) {
   // Each link gets each edition once, for its seal and its relays' names.
   const bool is_owed =
-      !book_.empty() && (party.edition_sent != editions_ || (sure_ && !party.sure));
+      !book_.empty() && (party.edition_sent != editions_ || (is_sure() && !party.sure));
   const bool behind = party.may_know_more || party.has != version_ || is_owed;
   if (party.feed.serve(now, party.speaks && behind, edition_, channel))
     party.edition_sent = editions_;
 }
 
-void Replica::review(Instant now) {
-  if (sure_) return;
-  bool vouched = false;
-  bool behind = false;
-  bool heard_all = mesh_.unanswered_seeds().empty();
-  for (const Peer& peer : std::views::values(peers_)) {
-    const bool is_heard = peer.is_here(now);
-    const bool is_known = is_heard && version_of(peer.mark.digest()).has_value();
-    vouched |= is_known && peer.mark.sure();
-    heard_all &= is_known;
-    behind |= is_heard && !is_known;
-  }
-  if (behind && quiet_since_ != kNever) quiet_since_ = now;
-  const bool strict = options_.catch_up == CatchUp::kRelays;
-  const bool alone = options_.catch_up == CatchUp::kAlone || (heard_all && peers_.empty());
-  const bool needs_nobody = alone || ((book_.empty() || began_here_) && !strict && !has_trace_);
-  const bool waited = quiet_since_ < now - kWitnessesWait;
-  sure_ = vouched || (heard_all && !peers_.empty()) ||
-          (waited && (needs_nobody || (has_witness_ && !strict)));
-  steers_ = sure_ || (needs_nobody && !behind);
-  if (sure_) publish();
+bool Replica::gives_orders() const {
+  return options_.lists_operator || options_.catch_up == CatchUp::kRelays || !book_.empty() ||
+         !aside_.empty() || has_trace_;
 }
 
-bool Replica::knows_the_orders(Instant now) const { return steers_ && (sure_ || now >= found_by_); }
+// With no `relays` in its config, it learns of relays that were added later only when they dial it.
+bool Replica::may_yet_be_dialled() const {
+  return !has_seeds_ && members_.size() == 1 && reviewed_ < found_by_;
+}
 
-// A relay that is alone forgets nobody, or it would come to confirm orders from one disk.
-void Replica::forget_old_peers(Instant now) {
-  for (Peer& peer : std::views::values(peers_)) peer.heard = std::min(peer.heard, now);
-  const auto is_here = [&](const Peer& peer) { return peer.is_here(now); };
-  const auto is_retired = [&](const auto& entry) {
-    return options_.catch_up == CatchUp::kAlone
-               ? !is_here(entry.second)
-               : now - entry.second.heard > kRetiredAfter &&
-                     std::ranges::any_of(std::views::values(peers_), is_here);
-  };
-  if (std::erase_if(peers_, is_retired) == 0) return;
-  publish();
-  save();
+std::uint32_t Replica::must_hear() const {
+  if (options_.catch_up >= CatchUp::kAnyone) return kUnbound;
+  const bool would_wait = options_.lists_operator || options_.catch_up == CatchUp::kRelays;
+  return members_.size() == 1 || (would_wait && names_another_) ? certainty_.must_hear() : 0;
+}
+
+bool Replica::steers() const {
+  if (!aside_.empty()) return false;
+  const bool needs_no_word = certainty_.predates_orders() || options_.catch_up == CatchUp::kAnyone;
+  return is_sure() || members_.size() == 1 || (needs_no_word && book_.empty() && !has_trace_);
+}
+
+bool Replica::may_free_robots() const {
+  return is_sure() && (has_peers_list_ || network_.has_servers_list());
+}
+
+bool Replica::wants_a_server() const {
+  return !steers() || (!book_.orders().empty() && !may_free_robots());
+}
+
+Hearing Replica::count_echoes(Instant now) {
+  Hearing hearing{.members = static_cast<std::uint32_t>(members_.size())};
+  for (auto& [name, peer] : peers_) {
+    if (peer.newest.sent > peer.counted.sent && version_of(peer.newest.mark.digest()) &&
+        network_.is_cleared(peer.newest.link)) {
+      peer.counted = peer.newest;
+      has_peers_list_ = true;
+    }
+    if (peer.counted.sent <= now - kEchoLasts || !members_.others().contains(name)) continue;
+    ++hearing.heard;
+    const wire::OrderMark& theirs = peer.counted.mark;
+    if (theirs.members() != 0 && theirs.members() != peer.members_taken &&
+        theirs.members() != members_news_.order_news().members().digest()) {
+      continue;
+    }
+    ++hearing.known;
+    hearing.unbroken += theirs.was_sure() ? 1 : 0;
+    hearing.vouched |= theirs.was_sure() && theirs.sure();
+  }
+  return hearing;
+}
+
+bool Replica::is_witnessed(Instant now) {
+  for (const Peer& peer : std::views::values(peers_)) {
+    if (!peer.is_here(now)) continue;
+    const bool is_known = version_of(peer.mark.digest()).has_value();
+    if (is_known && peer.mark.sure()) return true;
+    if (!is_known && quiet_since_ != kNever) quiet_since_ = now;
+  }
+  return quiet_since_ < now - kWitnessesWait && (has_witness_ || (book_.empty() && !has_trace_));
+}
+
+void Replica::review(Instant now) {
+  reviewed_ = now;
+  const bool was_sure = is_sure();
+  if (!may_yet_be_dialled()) certainty_.review(count_echoes(now), gives_orders());
+  trusts_ = trusts_ || options_.catch_up == CatchUp::kAlone ||
+            (options_.catch_up == CatchUp::kAnyone && (certainty_.sure() || is_witnessed(now)));
+  const bool members_changed = members_.take_change();
+  if (members_changed) names_another_ = members_.config_names_another();
+  if (std::exchange(promised_, must_hear()) != must_hear() || members_changed) publish_members();
+  if (members_changed || is_sure() != was_sure) publish();
+  if (members_changed) save();
+  if (is_sure() && may_save_ && !aside_.empty()) take_aside(now);
+  settle(now) ? tell_peers() : mesh_.set_order_mark(mark());
 }
 
 void Replica::maintain(Instant now) {
   // The last process may have been killed before its sync, so its file is saved again.
-  if (!std::exchange(started_, true)) save();
-  forget_old_peers(now);
-  for (Peer& peer : std::views::values(peers_)) serve_peer(now, peer);
+  if (!std::exchange(may_save_, true)) save();
+  if (now >= next_look_at_seeds_ || !steers()) {
+    next_look_at_seeds_ = now + kSeedsPeriod;
+    members_.set_seeds(mesh_.seeds());
+  }
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.is_here(now)) members_.on_silence(name);
+  }
   review(now);
+  for (Peer& peer : std::views::values(peers_)) serve_peer(now, peer);
 }
 
-std::vector<Holder> Replica::holders(Instant now, BookVersion version) const {
-  std::map<std::string, Holder> all;
+std::vector<std::string> Replica::awaited(Instant now) const {
+  std::vector<std::string> names;
+  for (const std::string& name : std::views::keys(members_.others())) {
+    const auto peer = peers_.find(name);
+    if (peer == peers_.end() || peer->second.counted.sent <= now - kEchoLasts)
+      names.push_back(name);
+  }
+  return names;
+}
+
+Confirmation Replica::confirmation(Instant now, BookVersion version) const {
   const auto state_of = [&](std::uint64_t saved) {
     return version_of(saved) >= version ? Holder::SAVED : Holder::UNSAVED;
   };
-  // With no `relays` in its config, it learns of the others only when they dial it.
-  const bool may_not_be_alone =
-      !has_seeds_ && peers_.empty() && now < found_by_ && options_.catch_up != CatchUp::kAlone;
-  all[name_].set_state(may_not_be_alone ? Holder::UNSAVED : state_of(saved_));
-  bool all_here = true;
-  for (const auto& [name, peer] : peers_) {
-    const bool is_here = peer.is_here(now);
-    const Holder::State state = peer.speaks ? state_of(peer.mark.saved()) : Holder::TOO_OLD;
-    all[name].set_state(is_here ? state : Holder::UNHEARD);
-    all_here &= is_here;
-  }
-  // Otherwise these are likely the same relays again.
-  if (all_here && options_.catch_up != CatchUp::kAlone) {
-    for (const std::string& seed : mesh_.unanswered_seeds()) all[seed];
+  std::map<std::string, Vote> votes{{name_, {state_of(settled_), promised_}}};
+  for (const auto& [name, must_hear] : members_.others()) {
+    Vote& vote = votes[name];
+    const auto peer = peers_.find(name);
+    vote.must_hear = promised_ == kUnbound && peer == peers_.end() ? kUnbound : must_hear;
+    if (peer == peers_.end() || !peer->second.is_here(now)) continue;
+    vote.state = peer->second.speaks ? state_of(peer->second.mark.saved()) : Holder::TOO_OLD;
   }
   for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
-    all[relay.name()].set_address(relay.address());
+    if (votes.contains(relay.name())) votes[relay.name()].address = relay.address();
   }
-  std::vector<Holder> holders;
-  for (auto& [name, holder] : all) holders.emplace_back(std::move(holder)).set_name(name);
-  return holders;
+  return confirm(votes);
 }
 
 }  // namespace leash::relay

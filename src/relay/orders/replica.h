@@ -9,6 +9,9 @@
 
 #include "orders/book.h"
 #include "relay/cluster/mesh.h"
+#include "relay/orders/certainty.h"
+#include "relay/orders/confirmation.h"
+#include "relay/orders/members.h"
 #include "relay/orders/options.h"
 #include "relay/orders/party.h"
 
@@ -16,15 +19,20 @@ namespace leash::relay {
 
 class Replica {
  public:
-  Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh, bool has_seeds);
+  Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh,
+          const wire::Network& network);
 
+  // Only a relay that is sure changes its book for an operator. Another may have been restored with
+  // a keyring from before that operator's key was withdrawn.
   void give(Instant now, const wire::Order& order);
   void lift(Instant now, const wire::History::Entry& entry);
+  // Until it is sure, it saves the order and steers nobody. Then it checks the key again.
+  void put_aside(const wire::Order& order, const std::string& key);
+  // False unless that order is aside, under that key.
+  bool take_back(orders::Id id, const std::string& key);
 
   // From another relay.
-  void on_hello(Instant now, LinkId link, const wire::Hello& hello) {
-    on_peer(now, link, hello.has_orders() ? &hello.orders() : nullptr);
-  }
+  void on_hello(Instant now, LinkId link, const wire::Hello& hello);
   void on_peer_news(Instant now, LinkId link, const wire::OrderNews& news);
   // From a robot or server. False if a later mark has overtaken this one.
   bool on_mark(OrderParty& party, const wire::OrderMark& mark);
@@ -36,14 +44,21 @@ class Replica {
   void on_saved(std::uint64_t digest, const Result<>& saved);
   // The keyring has changed.
   void reseal() { publish(); }
+  void set_lists_operator(bool lists) { options_.lists_operator = lists; }
   void maintain(Instant now);
+  // Brings the next four up to date.
+  void review(Instant now);
 
-  [[nodiscard]] bool steers() const { return steers_; }
-  // Whether it may tell an operator that its book, or its list of robots, is the whole truth.
-  [[nodiscard]] bool knows_the_orders(Instant now) const;
+  // It knows of every confirmed order.
+  [[nodiscard]] bool is_sure() const { return certainty_.sure() || trusts_; }
+  [[nodiscard]] bool steers() const;
+  // It is sure, and some other node has told it which keys are withdrawn.
+  [[nodiscard]] bool may_free_robots() const;
+  [[nodiscard]] bool wants_a_server() const;
   [[nodiscard]] bool knows_the_robots(Instant now) const { return now >= found_by_; }
   [[nodiscard]] const orders::Book& book() const { return book_; }
   [[nodiscard]] const orders::History& history() const { return history_; }
+  [[nodiscard]] orders::Book book_with_aside() const;
   [[nodiscard]] BookVersion version() const { return version_; }
   struct Arrival {
     BookVersion version = 0;
@@ -51,30 +66,47 @@ class Replica {
   };
   // Of an order that is in force.
   [[nodiscard]] Arrival arrival(orders::Id id) const { return arrivals_.at(id); }
-  [[nodiscard]] const std::string& disk_trouble() const { return disk_trouble_; }
-  // Each relay that may hold orders, and whether it has saved all that `version` had.
-  [[nodiscard]] std::vector<wire::OrderReport::Holder> holders(Instant now,
-                                                               BookVersion version) const;
+  [[nodiscard]] std::string disk_trouble() const { return gives_orders() ? disk_trouble_ : ""; }
+  // The members whose orders it lacks, or may lack.
+  [[nodiscard]] std::vector<std::string> awaited(Instant now) const;
+  // Each member, and whether it has saved all that `version` had.
+  [[nodiscard]] Confirmation confirmation(Instant now, BookVersion version) const;
 
  private:
-  struct Peer : OrderParty {
-    LinkId link{};  // None, until it is heard in this boot.
-    Instant heard = kNever;
+  struct Echo {
+    Instant sent = Instant::min();  // When this relay's greeting left.
+    LinkId link{};
     wire::OrderMark mark;
+  };
+  // A relay that has been heard in this boot.
+  struct Peer : OrderParty {
+    LinkId link{};
+    Instant heard;
+    wire::OrderMark mark;
+    Echo newest;
+    Echo counted;  // The last whose book and withdrawn keys this relay has.
+    std::uint64_t members_taken = 0;
     Feed history_feed;
+    Feed members_feed;
 
     [[nodiscard]] bool is_here(Instant now) const;
   };
 
-  void on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
+  Peer* on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
   void take(Instant now, const wire::Edition& edition);
+  void take_aside(Instant now);
   void on_change(Instant now);
   void publish();
+  void publish_members();
   void save();
+  bool settle(Instant now);
   void tell_peers();
   void serve_peer(Instant now, Peer& peer);
-  void review(Instant now);
-  void forget_old_peers(Instant now);
+  Hearing count_echoes(Instant now);
+  [[nodiscard]] bool gives_orders() const;
+  [[nodiscard]] bool may_yet_be_dialled() const;
+  [[nodiscard]] bool is_witnessed(Instant now);
+  [[nodiscard]] std::uint32_t must_hear() const;
   [[nodiscard]] std::optional<BookVersion> version_of(std::uint64_t digest) const;
   [[nodiscard]] wire::Edition edition() const;
   [[nodiscard]] wire::OrderMark mark() const;
@@ -82,25 +114,42 @@ class Replica {
   const std::string name_;
   OrderOptions options_;
   Mesh& mesh_;
+  const wire::Network& network_;
+  const Instant started_;
   const Instant found_by_;  // Each running node that dials this relay has reached it by then.
   const bool has_seeds_;
+  Instant reviewed_;
+  Instant next_look_at_seeds_;
+
   orders::Book book_;
   orders::History history_;
+  std::vector<wire::Kept::Aside> aside_;
   BookVersion version_ = 0;
+  Instant changed_;
   std::deque<std::uint64_t> digests_;  // Of the last versions, the newest first.
   std::map<orders::Id, Arrival> arrivals_;
+  bool has_trace_ = false;  // A server has orders whose seal this relay cannot check.
+
+  Members members_{name_, options_};
   std::map<std::string, Peer> peers_;
-  wire::Envelope edition_;  // These two are ready to send.
+  Certainty certainty_{true};
+  bool names_another_ = false;  // As Members::config_names_another().
+  std::uint32_t promised_ = 0;  // The last must_hear() that it has published.
+  bool has_peers_list_ = false;
+
+  wire::Envelope edition_;  // These three are ready to send.
   wire::Envelope history_news_;
+  wire::Envelope members_news_;
   std::uint64_t editions_ = 0;
-  bool started_ = false;
+
+  bool may_save_ = false;
+  bool has_file_ = false;
   std::uint64_t saved_ = 0;
+  std::uint64_t settled_ = 0;  // It is saved, and no echo of an earlier book from here still lasts.
   std::string disk_trouble_;
 
-  bool sure_ = false;  // It has caught up, for good.
-  bool steers_ = false;
-  bool began_here_ = false;       // It had found no trace of any order when an operator gave one.
-  bool has_trace_ = false;        // A server has orders whose seal this relay cannot check.
+  // Only for CatchUp::kAnyone and kAlone.
+  bool trusts_ = false;           // It takes itself to be sure, for good.
   bool has_witness_ = false;      // It knows all that a robot or server had from a sure relay.
   Instant quiet_since_ = kNever;  // Servers have been heard, and none that may know more.
 };

@@ -1,5 +1,7 @@
 #include "relay/peers/operator_handler.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/try.h"
@@ -41,24 +43,28 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
 
+  parts_.replica.review(now);
   wire::Envelope answer;
   wire::OrderReport& report = *answer.mutable_order_report();
   report.set_number(request.number());
   if (request.audience() != 0) *report.mutable_id() = reserve(caller, request.audience());
   const Result<> applied = apply(now, caller, request);
   if (!applied) report.set_refusal(applied.error().message);
+  parts_.marshal.follow(now);
 
   const Replica& replica = parts_.replica;
-  if (request.digest() != replica.book().digest())
-    *report.mutable_book() = replica.book().message();
+  if (const orders::Book book = replica.book_with_aside(); request.digest() != book.digest())
+    *report.mutable_book() = book.message();
   if (request.has_history() && request.history() != replica.history().digest()) {
     *report.mutable_history() = replica.history().message();
   }
-  for (auto& holder : replica.holders(now, applied ? caller.version : UINT64_MAX)) {
-    *report.add_holders() = std::move(holder);
-  }
+  const Confirmation confirmation =
+      replica.confirmation(now, applied && replica.is_sure() ? caller.version : UINT64_MAX);
+  report.mutable_holders()->Add(confirmation.holders.begin(), confirmation.holders.end());
   report.set_disk_trouble(replica.disk_trouble());
-  report.set_catching_up(!replica.knows_the_orders(now) ||
+  if (report.disk_trouble().empty() && applied && (request.has_give() || request.has_lift()))
+    report.set_disk_trouble(replica.is_sure() ? confirmation.obstacle : why_it_waits(now));
+  report.set_catching_up(!replica.is_sure() ||
                          (request.has_roll_call() && !replica.knows_the_robots(now)));
   for (const ServerLink& server : parts_.pool.servers()) {
     if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
@@ -68,6 +74,13 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
   caller.channel.send(answer);
   return true;
+}
+
+std::string OperatorHandler::why_it_waits(Instant now) const {
+  return fmt::format(
+      "it has not caught up, so it keeps orders aside, and steers no robot while it has one. It "
+      "waits for [{}]. Start them, or name them in `retired` if they are gone for good",
+      fmt::join(parts_.replica.awaited(now), ", "));
 }
 
 wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
@@ -95,13 +108,20 @@ wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
 
 Result<> OperatorHandler::check_order(const wire::Order& order) const {
   TRY(orders::check(order));
-  const orders::Book& book = parts_.replica.book();
+  const orders::Book book = parts_.replica.book_with_aside();
   if (book.find(orders::id_of(order)) != nullptr) return {};
   if (book.is_lifted(orders::id_of(order))) return fail("that order has been lifted");
   std::size_t bytes = order.ByteSizeLong();
   for (const wire::Order& other : book.orders()) bytes += other.ByteSizeLong();
   if (bytes <= (orders::holds(order) ? kMostBytesWithHolds : kMostBytesInForce)) return {};
   return fail("{} orders are in force, which leaves no room; lift some", book.orders().size());
+}
+
+// It may have been restored with a keyring from before this operator's key was revoked.
+Result<> OperatorHandler::check_may_free_robots() const {
+  if (parts_.replica.may_free_robots()) return {};
+  if (!parts_.replica.is_sure()) return fail("it frees no robot until it has caught up");
+  return fail("it frees no robot until a server has told it which keys are withdrawn; start one");
 }
 
 Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRequest& request) {
@@ -112,6 +132,7 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
   if (change == caller.change) return {};
   const wire::Signature& signature = gives ? request.give().given() : request.lift().lifted();
   if (signature.by() != caller.name) return fail("this key signs only as {}", caller.name);
+  const std::string key = network_.key_at(caller.channel.link());
   if (gives) {
     const auto own = std::exchange(caller.reserved, std::nullopt);
     if (own && own->id.series() != request.give().id().series() &&
@@ -119,15 +140,20 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
       unused_.push_back(*own);
     }
     TRY(check_order(request.give()));
+    if (!orders::holds(request.give()) && request.give().kind() != wire::Order::LIMIT)
+      TRY(check_may_free_robots());
+    if (!parts_.replica.is_sure()) {
+      parts_.replica.put_aside(request.give(), key);
+      return {};
+    }
     parts_.replica.give(now, request.give());
   } else {
     TRY(orders::check(signature));
     if (change.size() > 2 * orders::kMaxOrderBytes) return fail("the lift is too large");
-    // It may have been restored with a keyring from before this operator's key was revoked.
-    if (!parts_.replica.steers()) return fail("it lifts nothing until it has caught up");
+    if (parts_.replica.take_back(orders::id_of(request.lift().order()), key)) return {};
+    TRY(check_may_free_robots());
     parts_.replica.lift(now, request.lift());
   }
-  parts_.marshal.follow(now);
   caller.change = std::move(change);
   caller.version = parts_.replica.version();
   return {};

@@ -38,6 +38,8 @@ class OperatorHandler {
   wire::OrderId reserve(Caller& caller, std::uint64_t audience);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
   [[nodiscard]] Result<> check_order(const wire::Order& order) const;
+  [[nodiscard]] Result<> check_may_free_robots() const;
+  [[nodiscard]] std::string why_it_waits(Instant now) const;
 
   Parts& parts_;
   wire::Network& network_;

@@ -30,7 +30,7 @@ struct Parts {
         pool(network),
         scheduler(fleet, pool, counts, options.max_wait, options.ride, seed, std::move(tell)),
         delivery(fleet, pool, counts, options.on_plan),
-        replica(now, options.name, std::move(options.orders), mesh, !options.relays.empty()) {}
+        replica(now, options.name, std::move(options.orders), mesh, network) {}
 
   Options options;
   Counts counts;

@@ -152,6 +152,47 @@ def test_a_restored_relay_awaits_its_servers_list_before_it_takes_an_order(site)
     assert desk.run("list", key="day-shift.key").returncode == 0
 
 
+def test_a_restored_lone_relay_lifts_nothing_until_it_has_a_servers_list(site):
+    desk, server = Desk(site), serve(site)
+    site.issue("former", "operator")
+    backup = back_up(site)
+    revoke(site, "former")
+    order = desk.give("hold", "--all")
+    server.send_signal(signal.SIGSTOP)
+    restore_relay(site, backup)
+    done = desk.run("lift", order, key="former.key")
+    assert done.returncode != 0 and "until a server has told it" in done.stderr, done
+    assert desk.ids() == [order]
+
+
+def test_a_restored_relay_takes_no_withdrawn_key_before_the_other_relay_is_back(make_site):
+    """Its server is new, and so has no list."""
+    site = make_site(relays=2)
+    desk, server = Desk(site), serve(site)
+    stolen, rightful = two_robots_with_sealed_logs(site)
+    site.issue("former", "operator")
+    backup = back_up(site)
+    site.keys("revoke", "former", stolen.name)
+    shutil.copy(site.folder / "keyring.toml", site.folder / "newest.toml")
+    config = site.folder / "relay-1.toml"
+    config.write_text(config.read_text().replace("keyring.toml", "newest.toml"))
+    stop(server)
+    stop(site.relays[1])
+    restore_relay(site, backup)
+    restored, archive = now(), site.archive()
+    serve(site)
+    start_with(archive, stolen)
+    for key, why, seconds in ("former.key", "an old job", 5), ("night-shift.key", "fog", 1):
+        done = desk.run("limit", 0.4, "--all", "--why", why, "--timeout", seconds, key=key)
+        assert done.returncode == 5 and "waits for [relay-1]" in done.stderr, done
+    assert stolen.metres(restored) == 0 and not archive.segments_of(stolen)
+    site.start_relay(1)
+    rightful.start()
+    rightful.drives()
+    assert [order["why"] for order in desk("list")] == ["fog"]
+    assert stolen.metres(restored) == 0
+
+
 def test_a_relay_that_keeps_its_notes_refuses_an_older_keyring(site):
     site.issue("stolen", "robot")
     backup = back_up(site)

@@ -1,0 +1,45 @@
+# When a relay may steer
+
+Area: orders. Status: current.
+
+## The problem
+
+A relay guessed that it had caught up: from an empty book, a handshake, or any robot's old copy. Once sure, it stayed so. Testers drove robots 0.4 to 3.5 m
+through a confirmed hold in five ways, and had a revoked key lift one.
+
+## The choice
+
+Each relay promises to steer only while it hears so many members, normally half of them. An order is confirmed once over half have saved it, and fewer lack
+it than any of those has promised to hear. Three small files hold the rules: members.h, certainty.h and confirmation.h in src/relay/orders.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| How a wiped relay knows that it must wait | Its keyring lists an operator, and its config another relay. No order is confirmed until each member has shown both. | Always waiting: a site with no orders would stand after a power cut that kills one relay. A wait of 3 s: that only moves the bug. |
+| Who can vouch | A relay that is sure now, or all members. Or half of them, if all of those have been sure since they started. | Robots and servers: none can prove that it missed nothing. A majority of restarted relays: each may have been restored. |
+| What counts as hearing | The echo of a greeting, for 2 s from when the greeting left | Any message: a woken relay finds old greetings in its socket. A test for a gap in the clock: that misses partitions. |
+| The 2 s in which a cut-off relay still steers | A relay reports an order as saved only once no echo that it gave to a member without the order still lasts. | Confirming at once: the model breaks (`NO_SETTLING`). |
+| A relay joins | A promise grows only once it is kept, and the others go by the last promise that they heard. | Going by the count of members alone: a third relay and one of the first two would confirm behind the other's back. And adding a relay beside a dead one would stop the site. |
+| A relay leaves | The operator names it in `retired`. | A day's timer: a quorum that shrinks by itself proves nothing. |
+
+The rejected options were reasoned about, or are the old code. None was built anew.
+
+## Checks
+
+spec/orders.pml has 316,000 states, and each of its ten rules is needed. Its members are fixed, so joining and retiring have only the tests in
+tests/relay/quorum_test.cpp. The model found one limit. A starting relay hears an empty B. Then C gives B the last copy, loses its own disk, restarts, and is heard,
+all within the 2 s that B's echo lasts. So the promise asks for a disk that has had the order for 2 s.
+
+## What it costs
+
+Nothing at a site that gives no orders. At the others:
+
+- While one member is dead, a restart of all the rest leaves the site standing until that member is back or retired. So does the loss of two relays of three.
+- An order that is given just after a relay of three or more died is confirmed up to 2 s after that death. It takes effect as soon as before.
+- Four relays need three disks to confirm, where two did.
+- The 300 trials of the `orders` search, which are mostly faults of relays, drive 21.7 km, where the last release drove 22.0.
+- Each greeting has 4 to 13 more bytes. `scenarios/failover.toml` gives the same report but for its counts of bytes.
+
+## What is left
+
+A relay whose keyring and config are restored from before the site's first operator, or its second relay, is bit for bit the relay of a site that gives no
+orders, or the only one. That relay must start, so the restored one does too, until any node shows it an order.

@@ -1,0 +1,57 @@
+// Whether a relay knows of every confirmed order. spec/orders.pml is the model of it.
+//
+// A relay promises the others to steer only while it hears so many members. They confirm an order
+// only once fewer than that lack the order. So a relay that keeps its promise misses none.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "units/units.h"
+
+namespace leash::relay {
+
+// From when a greeting left, its echo counts for this long.
+inline constexpr Duration kEchoLasts = 2s;
+
+// Of a site's members. Each count includes this relay.
+struct Hearing {
+  std::uint32_t members = 1;
+  std::uint32_t heard = 1;     // Their echoes last, and this relay has their books and key lists.
+  std::uint32_t known = 1;     // Of those, the ones whose members it has too.
+  std::uint32_t unbroken = 1;  // Of those, the ones that have been sure since they started.
+  bool vouched = false;        // One of those others is sure.
+};
+
+class Certainty {
+ public:
+  explicit Certainty(bool site_gives_orders) : predates_orders_(!site_gives_orders) {}
+
+  // Call it before any echo is counted, and again after, so that no lapse goes unseen.
+  void review(const Hearing& hearing, bool site_gives_orders) {
+    const std::uint32_t half = (hearing.members + 1) / 2;
+    // A promise grows only once it is kept, so a relay that joins stops no other.
+    const std::uint32_t promised = site_gives_orders ? must_hear_ : 1;
+    const bool hears_enough = hearing.heard >= std::min(half, promised);
+    predates_orders_ &= hears_enough;
+    sure_ = (sure_ && hears_enough) || hearing.known == hearing.members ||
+            (hearing.vouched && hearing.heard >= half) || (was_sure_ && hearing.unbroken >= half);
+    was_sure_ |= sure_;
+    must_hear_ =
+        sure_ || predates_orders_ ? std::min(half, std::max(promised, hearing.heard)) : half;
+  }
+
+  [[nodiscard]] bool sure() const { return sure_; }
+  [[nodiscard]] bool was_sure() const { return was_sure_; }
+  // It started before its site gave orders, and has kept its promise since.
+  [[nodiscard]] bool predates_orders() const { return predates_orders_; }
+  [[nodiscard]] std::uint32_t must_hear() const { return must_hear_; }
+
+ private:
+  bool sure_ = false;
+  bool was_sure_ = false;
+  bool predates_orders_;
+  std::uint32_t must_hear_ = 1;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,72 @@
+// The relays that hold a site's orders: all that were ever listed or heard. Only the operator
+// retires one, since a quorum that shrinks by itself proves nothing.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "relay/orders/options.h"
+#include "wire/roster.h"
+
+namespace leash::relay {
+
+// As OrderMark::must_hear, for a relay that promises nothing by its release or its `catch_up`.
+inline constexpr std::uint32_t kUnbound = wire::kMaxRelays;
+
+class Members {
+ public:
+  Members(std::string own_name, const OrderOptions& options);
+
+  // These three are hearsay, which a relay's own word outranks.
+  void add(const std::string& name) { find_or_add(name); }
+  void merge(const wire::Members& told);
+  void set_seeds(std::vector<wire::Roster::Seed> seeds);
+  void on_greeting(const std::string& name, const std::string& address, std::uint32_t must_hear);
+  // A retired relay counts for as long as it is heard, since it may steer.
+  void on_silence(const std::string& name);
+  // Since the last call.
+  [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
+
+  // But for this relay, each with its OrderMark::must_hear. A seed that has never answered goes by
+  // its address.
+  [[nodiscard]] const std::map<std::string, std::uint32_t>& others() const { return others_; }
+  [[nodiscard]] std::size_t size() const { return others_.size() + 1; }
+  // With this relay's own.
+  [[nodiscard]] std::set<std::string> names() const;
+  // So this relay would not take itself to be alone, even with an empty disk.
+  [[nodiscard]] bool config_names_another() const;
+
+  // For other relays, which have this relay's own word from its greetings.
+  [[nodiscard]] wire::Members news(std::uint32_t own_must_hear) const;
+  [[nodiscard]] wire::Members kept() const;
+
+ private:
+  struct Member {
+    std::string address;
+    std::set<std::string> seeds;
+    std::uint32_t must_hear = 0;
+    bool has_spoken = false;  // In this boot.
+    bool is_here = false;
+
+    bool operator==(const Member&) const = default;
+  };
+
+  Member* find_or_add(const std::string& name);
+  [[nodiscard]] bool is_retired(const std::string& name) const;
+  [[nodiscard]] std::size_t silent_at(const std::string& host) const;
+  void count();
+
+  const std::string own_name_;
+  const std::vector<std::string> retired_;
+  const bool is_alone_;
+  std::map<std::string, Member> known_;  // The retired too, to know their seeds.
+  std::vector<wire::Roster::Seed> seeds_;
+  std::map<std::string, std::uint32_t> others_;
+  bool changed_ = false;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,236 @@
+// A relay steers only while it knows of every confirmed order.
+#include <deque>
+
+#include "relay/ordered_site.h"
+#include "rig/shaped_link.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
+
+namespace leash::relay {
+namespace {
+
+using Names = std::vector<std::string>;
+
+class Quorum : public Orders {
+ protected:
+  void open_site(const Names& names) {
+    listed_ = names;
+    for (const std::string& name : names) restart(name);
+    board_.run_for(3s);
+  }
+  void restart(const std::string& name) { start_with(name, listed_, options_); }
+  void kill(const Names& names) {
+    board_.run_for(10ms);
+    for (const std::string& name : names) hosts_[name].port->unplug();
+  }
+  void part(const Names& some, const Names& others) {
+    cut_.shape.loss = 1;
+    for (const std::string& one : some) {
+      for (const std::string& other : others) {
+        hosts_[one].port->send_over(cut_, other);
+        hosts_[other].port->send_over(cut_, one);
+      }
+      desk_.send_over(cut_, one);
+    }
+  }
+  bool confirms() { return run({.give = hold()}).durable(); }
+  bool steers(const std::string& name) { return !view(name).catching_up; }
+
+  // Whether a new robot drives there, by a new server. Neither has a copy of the orders.
+  bool drives_at(const std::string& relay) {
+    const std::string number = std::to_string(robots_.size());
+    servers_.emplace_back(board_, server::Options{.name = "gpu" + number, .relays = {relay}})
+        .warm_up();
+    rig::TestRobot& robot = robots_.emplace_back(
+        board_, "robot" + number, guard::Limits{.expire_after = 1500ms}, Names{relay});
+    robot.frame_period = 66'667us;
+    robot.pilot().set_instruction(board_.now(), "go");
+    return board_.run_until([&] { return robot.pilot().tally().driven_um > 0; });
+  }
+
+  Names listed_;
+  OrderOptions options_{.lists_operator = true};
+  rig::ShapedLink cut_{board_};
+  std::deque<rig::TestServer> servers_;
+  std::deque<rig::TestRobot> robots_;
+};
+
+TEST_F(Quorum, IsNotNeededAtASiteThatGivesNoOrders) {
+  options_.lists_operator = false;
+  listed_ = {"a", "b", "c"};
+  restart("a");
+  EXPECT_TRUE(steers("a"));
+  hosts_["a"].relay->set_lists_operator(true);
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, IsAwaitedByARelayThatWasOffForTheFirstOrder) {
+  open_site({"a", "b", "c"});
+  kill({"c"});
+  ASSERT_TRUE(confirms());
+  kill({"a", "b"});
+  restart("c");
+  EXPECT_FALSE(drives_at("c"));
+  EXPECT_THAT(view("c").awaited, ElementsAre("a", "b"));
+  restart("a");
+  restart("b");
+  EXPECT_TRUE(lift_the_last().durable());
+  EXPECT_TRUE(drives_at("c"));
+}
+
+TEST_F(Quorum, IsNotMadeByRelaysThatHaveRestarted) {
+  open_site({"a", "b", "c"});
+  ASSERT_TRUE(confirms());
+  kill({"a", "b", "c"});
+  for (const char* name : {"a", "b"}) {
+    hosts_[name].disk.Clear();
+    restart(name);
+  }
+  EXPECT_FALSE(drives_at("a"));
+  EXPECT_FALSE(run({}).caught_up);
+  restart("c");
+  const orders::Findings found = run({});
+  EXPECT_TRUE(found.caught_up);
+  EXPECT_EQ(found.book.orders().size(), 1);
+}
+
+TEST_F(Quorum, IsNotMadeByAHandshake) {
+  options_.catch_up = CatchUp::kRelays;
+  open_site({"a", "b"});
+  ASSERT_TRUE(confirms());
+  part({"a"}, {"b"});  // The rig's handshakes are never lost.
+  hosts_["a"].disk.Clear();
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+  EXPECT_THAT(view("a").awaited, ElementsAre("b"));
+}
+
+TEST_F(Quorum, IsLostInASleepWhateverGreetingsWaitInTheSocket) {
+  open_site({"a", "b", "c"});
+  Host& sleeper = hosts_["c"];
+  const Instant wakes = board_.now() + 8s;
+  sleeper.port->hold_until(wakes + 1ms);
+  board_.run_for(600ms);
+  kill({"c"});
+  part({"c"}, {"a", "b"});
+  ASSERT_TRUE(confirms());
+  board_.run_for(wakes - board_.now());
+  sleeper.port->plug(*sleeper.relay);
+  board_.run_for(2ms);
+  EXPECT_FALSE(board_.run_until([&] { return steers("c"); }));
+}
+
+TEST_F(Quorum, IsLostByAPartThatIsCutOffBeforeTheRestConfirms) {
+  open_site({"a", "b", "c", "d", "e"});
+  ASSERT_TRUE(steers("d") && steers("e"));
+  part({"d", "e"}, {"a", "b", "c"});
+  ASSERT_TRUE(confirms());
+  EXPECT_FALSE(steers("d") || steers("e"));
+  EXPECT_TRUE(steers("a"));
+  cut_.shape.loss = 0;
+  EXPECT_TRUE(board_.run_until([&] { return steers("d"); }));
+  EXPECT_EQ(view("d").in_force.size(), 1);
+}
+
+TEST_F(Quorum, IsRegainedByMostOfTheRelaysIfTheyHaveNotRestarted) {
+  open_site({"a", "b", "c"});
+  kill({"c"});
+  part({"a"}, {"b"});
+  ASSERT_TRUE(board_.run_until([&] { return !steers("a") && !steers("b"); }));
+  cut_.shape.loss = 0;
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, ConfirmsNothingFromTwoDisksOfFour) {
+  open_site({"a", "b", "c", "d"});
+  part({"c", "d"}, {"a", "b"});
+  const orders::Findings found = run({.give = hold()});
+  EXPECT_FALSE(found.durable());
+  EXPECT_THAT(found.troubles, testing::Contains(HasSubstr("[c, d]")));
+  EXPECT_TRUE(steers("a") && steers("c"));
+}
+
+TEST_F(Quorum, CostsNothingAsOneOfTwoDiesAndAnotherJoins) {
+  open_site({"a", "b"});
+  kill({"b"});
+  listed_.emplace_back("c");
+  board_.after(5s, [&] { restart("c"); });
+  EXPECT_FALSE(board_.run_until([&] { return !steers("a"); }));
+  EXPECT_TRUE(steers("c"));
+  EXPECT_TRUE(drives_at("a"));
+  // For all that they know, b is only cut off, and steers as one of two.
+  EXPECT_FALSE(confirms());
+}
+
+TEST_F(Quorum, CountsARelayThatWasOnlyHeardBeforeAnyOrder) {
+  open_site({"a", "b"});
+  start_with("annex", listed_, options_);
+  board_.run_for(3s);
+  kill({"annex", "a", "b"});
+  restart("a");
+  hosts_["b"].disk.Clear();
+  restart("b");
+  EXPECT_FALSE(board_.run_until([&] { return steers("a") || steers("b"); }));
+  EXPECT_THAT(view("b").awaited, ElementsAre("annex"));
+}
+
+TEST_F(Quorum, ShrinksOnlyByTheOperatorsWord) {
+  open_site({"a", "b"});
+  kill({"b"});
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+  options_.retired = {"b"};
+  restart("a");
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Quorum, ConfirmsNothingWhileAMemberWouldNotWaitAfterAWipe) {
+  open_site({"a", "b"});
+  const auto is_blamed = testing::Contains(HasSubstr("[b] would steer through an order"));
+  start_with("b", {}, options_);
+  EXPECT_THAT(run({.give = hold()}).troubles, is_blamed);
+  start_with("b", listed_, {});
+  const orders::Findings found = run({.give = hold()});
+  EXPECT_FALSE(found.durable());
+  EXPECT_THAT(found.troubles, is_blamed);
+  EXPECT_EQ(view("b").in_force.size(), 2);
+  hosts_["b"].relay->set_lists_operator(true);
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Quorum, KeepsAHoldAsideThroughARestart) {
+  open_site({"a", "b"});
+  kill({"b"});
+  restart("a");
+  const orders::Findings found = run({.give = hold()});
+  EXPECT_FALSE(found.durable() || found.refused);
+  EXPECT_THAT(view("a").in_force, testing::IsEmpty());
+  options_.retired = {"b"};
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+  EXPECT_TRUE(lift_the_last().durable());
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, IsNotVouchedForByARelayThatOnlyTrusts) {
+  open_site({"a", "b", "c"});
+  kill({"a", "b", "c"});
+  start("a", listed_, CatchUp::kAnyone);
+  ASSERT_TRUE(drives_at("a"));
+  restart("b");
+  EXPECT_FALSE(board_.run_until([&] { return steers("b"); }));
+}
+
+TEST_F(Quorum, IsAwaitedWithAPleaForAServer) {
+  listed_ = {"a", "b"};
+  restart("a");
+  rig::TestRobot robot(board_, "robot", {}, {"a"});
+  robot.pilot().set_instruction(board_.now(), "go");
+  board_.run_for(5s);
+  EXPECT_FALSE(steers("a"));
+  EXPECT_EQ(hosts_["a"].relay->view(board_.now()).slots_wanted[""], 1);
+}
+
+}  // namespace
+}  // namespace leash::relay
