@@ -46,15 +46,18 @@ TEST(OrderedFleet, BrakesWithinATenthOfASecondAndDrivesOnOnceLifted) {
 
 TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
   for (const std::string_view keeper : {"relays:0", "pool", "pickers"}) {
-    std::string text = kOrderedFleet + outage("kill", "relays:1", 7, 30);
+    std::string text = kOrderedFleet;
     for (const std::string_view nodes : {"relays:0", "pool", "pickers"}) {
       text += outage(nodes == keeper ? "power_loss" : "wipe", nodes, 7, 1);
     }
-    const sim::Simulated run(text);
-    EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()).value(), "") << keeper;
-    EXPECT_FALSE(drove(run, 0, 5100ms, 24s)) << keeper;
-    // With its own disk alone, a relay cannot tell that it has missed nothing.
-    EXPECT_EQ(drove(run, 5, 8s, 16s), keeper != "relays:0") << keeper;
+    // Without the other relay, a relay cannot tell that it has missed nothing.
+    for (const bool other_returns : {false, true}) {
+      const sim::Simulated run(text + (other_returns ? outage("wipe", "relays:1", 7, 1)
+                                                     : outage("kill", "relays:1", 7, 30)));
+      EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()).value(), "") << keeper;
+      EXPECT_FALSE(drove(run, 0, 5100ms, 24s)) << keeper;
+      EXPECT_EQ(drove(run, 5, 9s, 16s), other_returns) << keeper;
+    }
   }
 }
 

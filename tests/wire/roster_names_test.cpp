@@ -117,13 +117,13 @@ TEST_F(RosterWorld, ASeedIsFoundThoughItsRelaySpellsItsAddressOtherwise) {
   names["b"] = {"2"};
   start({"b"}, Role::kRelay);
   run_for(100ms);
-  EXPECT_THAT(roster->unanswered_seeds(), testing::ElementsAre("b"));
+  EXPECT_THAT(roster->seeds(), testing::ElementsAre(Roster::Seed{"b", ""}));
   EXPECT_THAT(roster->absent_seeds(), testing::ElementsAre("b"));
   list({{"self", "1"}, {"other", "2"}});
   run_for(1500ms);
   relays["2"] = {"other"};
   run_for(5s);
-  EXPECT_THAT(roster->unanswered_seeds(), testing::IsEmpty());
+  EXPECT_THAT(roster->seeds(), testing::ElementsAre(Roster::Seed{"b", "other"}));
   EXPECT_THAT(roster->absent_seeds(), testing::IsEmpty());
   relays.clear();
   list({{"self", "1"}});

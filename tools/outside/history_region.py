@@ -41,6 +41,9 @@ class Region:
         self._issue("desk", "", "desk", "operator")
         self._issue("desk", "leeds", "visitor", "operator")
         self._issue("desk", "leeds", "leaver", "operator")
+        for site, relays in SITES.items():
+            for relay in relays:
+                shutil.copy(self.keyrings / f"{site}.toml", folder / relay)
         self._issue("desk", "", "zone", "pool")
         for index, machine in enumerate(SERVERS):
             self._add_server(index, machine)
@@ -76,7 +79,6 @@ class Region:
         self.leash.must("keys", "site", keyring, "--planned-slots", "8",
                         *(word for at in self.relays[site] for word in ("--relay", at)))
         for relay, at in zip(SITES[site], self.relays[site]):
-            shutil.copy(keyring, self.folder / relay)
             self._configure(relay, "relay", f"name = '{relay}'", f"address = '{at}'",
                             f"http = '{at}'", f"keyring = '{site}.toml'",
                             f"relays = {self.relays[site]}")

@@ -69,8 +69,9 @@ def test_a_wiped_relay_waits_to_be_found_before_it_answers(make_site):
     assert wait_for(lambda: get(site.addresses[0], "/healthz")[0], 10)
     with ThreadPoolExecutor() as pool:
         listed = pool.submit(desk.ids)
-        given = desk("hold", "--all", "--why", "spill", "--wait")
-    assert (given["saved_by"], given["obeying"]) == (["relay-0", "relay-1"], ["robot-1"])
+        given = desk("hold", "--all", "--why", "spill", "--wait", "--timeout", 6, exit=5)
+    assert (given["saved_by"], given["obeying"]) == ([], ["robot-1"])
+    assert "list the other relays in `relays`" in given["problems"][0]
     assert order in listed.result()
 
 

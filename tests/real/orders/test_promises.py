@@ -47,7 +47,7 @@ def test_an_order_outlasts_a_restart_of_all_with_one_relays_disk_left(make_site)
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_relay_that_returns_alone_catches_up_from_a_server(make_site, disk):
-    site = make_site(relays=2)
+    site = make_site(relays=2, relay_keys='catch_up = "anyone"')
     desk = Desk(site)
     serve(site)
     robots = [site.robot().drives(), site.robot().drives()]
@@ -68,7 +68,28 @@ def test_a_relay_that_returns_alone_catches_up_from_a_server(make_site, disk):
     assert desk.ids() == [order]
 
 
-@pytest.mark.parametrize("disk, keys", [("old", ""), ("empty", 'catch_up = "relays"')])
+def test_a_relay_that_returns_alone_takes_no_servers_word_for_the_orders(make_site):
+    site = make_site(relays=2)
+    desk = Desk(site)
+    serve(site)
+    robot = site.robot().drives()
+    desk.give("limit", 0.4, "--all", "--wait")
+    backup = file_of(site, 0).read_bytes()
+    assert wait_for((site.folder / "server-1.key.orders").exists, 10)
+    kill(site.servers[0], robot.process)
+    desk.give("hold", "--all")
+    held = now()
+    kill(*site.relays)
+    file_of(site, 0).write_bytes(backup)
+    site.start_relay(0)
+    restart_server(site)
+    robot.start()
+    assert wait_for(
+        lambda: robot.metres(held) or "may have missed an order" in site.status().stdout, 25)
+    assert robot.metres(held) == 0
+
+
+@pytest.mark.parametrize("disk, keys", [("old", 'catch_up = "anyone"'), ("empty", "")])
 def test_a_relay_that_nobody_can_bring_up_to_date_does_not_steer(make_site, disk, keys):
     site = make_site(relays=2, relay_keys=keys)
     desk = Desk(site)
@@ -99,7 +120,7 @@ def test_an_order_that_is_not_durable_fails_but_holds_and_spreads(make_site):
     assert not given["durable"] and "only relay-0 has saved it" in given["problems"][0]
     assert stand(robot, seconds=1)
     site.start_relay(1)
-    assert wait_for(file_of(site, 1).exists, 15)
+    assert wait_for(lambda: b"alone" in file_of(site, 1).read_bytes(), 15)
     desk("lift", given["id"])
     robot.drives()
 

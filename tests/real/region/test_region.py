@@ -377,6 +377,8 @@ def test_one_order_holds_every_site_and_names_one_that_it_misses(make_region):
     region.pool(2)
     leeds, york = (site.robot().drives() for site in region.sites.values())
     region.keys("issue", "region", "desk", "--role", "operator")
+    for name in region.sites:
+        region.install(name)
 
     def order(*words, exit=0):
         done = region.hub.leash("order", *words, "--key", "desk.key", "--json")
