@@ -52,9 +52,9 @@ host::Picture copy_of(const Pixels& pixels) {
 
 }  // namespace
 
-// There is one way down: brake and end the log, let the callbacks finish, save the restraints, and
-// only then free what those use. An exit takes all but the last step, before any static that the
-// robot may use is gone.
+// There is one way down: brake and end the log, sign off, let the callbacks finish, save the
+// restraints, and only then free what those use. An exit takes all but the last step, before any
+// static that the robot may use is gone.
 class Robot::Impl : public host::Unforked {
  public:
   Impl(const Setup& setup, Notice notice)
@@ -107,7 +107,7 @@ class Robot::Impl : public host::Unforked {
   void stop() {
     begin_stop();
     stopped.wait();
-    robot.custodian().finish();
+    sign_off();
   }
 
   const std::unique_ptr<host::Notices> notices;
@@ -137,8 +137,18 @@ class Robot::Impl : public host::Unforked {
     return (!notices || notices->close(patience)) && heard;
   }
 
+  // Python may never free a robot whose listener is stuck, so the restraints are saved here too.
+  void sign_off() {
+    std::call_once(signed_off_, [this] {
+      robot.close_fleet_link();
+      disk_answers_ = robot.restraints().flush(kSaveWithin);
+    });
+    robot.custodian().finish();
+  }
+
   bool await_disk() {
-    if (robot.restraints().flush(kSaveWithin) && robot.await_log(kLogWithin)) return true;
+    if (disk_answers_ && robot.restraints().flush(kSaveWithin) && robot.await_log(kLogWithin))
+      return true;
     host::warn(
         "the robot has stopped, but its disk does not answer; its last restraints and records may "
         "be lost, and the log's folder stays taken until the program ends");
@@ -169,10 +179,13 @@ class Robot::Impl : public host::Unforked {
       });
     });
     running().braking = false;
-    for (Impl* one : running().robots) one->robot.custodian().finish();
+    for (Impl* one : running().robots) one->sign_off();
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
     for (Impl* one : running().robots) one->await_disk();
   }
+
+  std::once_flag signed_off_;
+  bool disk_answers_ = true;
 };
 
 Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)

@@ -65,7 +65,7 @@ class Broker::Line {
   }
 
   void close() {
-    closing_ = true;
+    if (closing_.exchange(true)) return;
     eventfd_write(bell_.number(), 1);
     has_ended_.wait_for(kGoodbyeWithin);
     const std::lock_guard lock(client_mutex_);
@@ -306,7 +306,7 @@ Broker::Broker(const Settings& settings, Client client)
   std::thread(&Line::run, line_).detach();
 }
 
-Broker::~Broker() { line_->close(); }
+void Broker::close() { line_->close(); }
 
 void Broker::publish(Report report) { line_->publish(std::move(report)); }
 
@@ -318,7 +318,7 @@ void Broker::publish(Report report) { line_->publish(std::move(report)); }
 namespace leash::vda5050 {
 bool Broker::is_built() { return false; }
 Broker::Broker(const Settings&, Client) {}
-Broker::~Broker() = default;
+void Broker::close() {}
 void Broker::publish(Report) {}
 }  // namespace leash::vda5050
 

@@ -23,9 +23,11 @@ class Broker {
   static bool is_built();
 
   Broker(const Settings& settings, Client client);
-  // Sends what waits, and says that the vehicle is offline. It gives up after two seconds.
-  ~Broker();
+  ~Broker() { close(); }
 
+  // Sends what waits, and says that the vehicle is offline. It gives up after two seconds. The
+  // Client hears no more.
+  void close();
   // Never waits. It replaces any report on that topic that has not left.
   void publish(Report report);
 

@@ -32,6 +32,7 @@ struct Facts {
   std::optional<Instant> rested_at;  // Its last tick, unless it may be moving.
   std::optional<Problem> halt;       // What else keeps it from driving.
   std::optional<Battery> battery;
+  double commanded_m = 0;  // Since the boot.
 
   // Null unless it is recent, and from the latest frame.
   [[nodiscard]] const Pose* pose() const {

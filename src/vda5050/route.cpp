@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kReaction = 500ms;
 // A model's `done` may come a braking distance short of the node.
 constexpr Duration kRollOut = 1s;
+// Some localisers give a new position only every few decimetres.
+constexpr double kMostUnseenM = 2;
 
 double distance(const auto& a, const auto& b) { return std::hypot(a.x - b.x, a.y - b.y); }
 
@@ -159,6 +161,7 @@ void Route::take(Order order, const Facts& facts) {
       ahead_.push_back(std::move(nodes[0]));
     }
     ended_.clear();
+    moved_at_m_ = facts.commanded_m;
     cancelled_ = false;
   } else {
     ahead_.resize(released());
@@ -198,6 +201,7 @@ void Route::clear_if_cancelled() {
 
 bool Route::advance(const Facts& facts) {
   rested_at_ = facts.rested_at.value_or(rested_at_);
+  if (facts.last_pose && distance(before_, *facts.last_pose) > 0) moved_at_m_ = facts.commanded_m;
   if (cancelled_) {
     if (robot_.has_tasks()) robot_.set_limit({});
     before_ = facts.last_pose.value_or(Pose{});
@@ -242,6 +246,13 @@ bool Route::end_step(const Facts& facts) {
     return give_up(fmt::format(
         "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", *off_m,
         in_quotes(goal().id)));
+  }
+  const double unseen_m = facts.commanded_m - moved_at_m_;
+  if (unseen_m > std::min(kMostUnseenM, roams_within_m(goal()))) {
+    return give_up(
+        fmt::format("the robot was driven {:.1f} m, but its position has not changed; check its "
+                    "localiser and its wheels",
+                    unseen_m));
   }
   if (done) give_up_at_ = std::min(give_up_at_, facts.now + kRollOut);
   if (pose.seen < give_up_at_) return false;

@@ -87,7 +87,8 @@ class Route {
   Instant give_up_at_ = kNever;  // Once the task is done, but the node is not reached.
   Pose before_;                  // At the last call of advance().
   Instant rested_at_;
-  bool gave_way_ = false;         // To a task of the robot's own, since its place was last checked.
+  double moved_at_m_ = 0;  // Facts::commanded_m, when the position last changed or the order began.
+  bool gave_way_ = false;  // To a task of the robot's own, since its place was last checked.
   std::deque<Traversed> behind_;  // Edges with a limit, whose last node the robot is still near.
   std::vector<Action> joining_;   // All that the last released node was ever given.
   std::string dead_end_;

@@ -519,6 +519,21 @@ TEST_F(VehicleTest, APositionThatIsFoundAgainCrossesNoNode) {
   EXPECT_EQ(actions(), "RUNNING");
 }
 
+TEST_F(VehicleTest, APositionThatIsFrozenEndsTheOrder) {
+  send(line("a", 0, 0, 1, 2));
+  for (const double x : {0.4, 0.5, 0.5, 0.5}) {
+    EXPECT_NE(task(), "");
+    facts.commanded_m += 1.5;
+    move_to(x);
+  }
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(errors(), "orderStuck");
+  send(instant("cancelOrder", "c"));
+  send(line("b", 0, 0, 1, 2));
+  wait();
+  EXPECT_NE(task(), "");
+}
+
 TEST_F(VehicleTest, TheFirstNodeIsReachedAsAnyOther) {
   Json order = line("a", 0, 0, 1, 1);
   order["nodes"][0]["nodePosition"]["allowedDeviationXY"] = 0.02;

@@ -91,6 +91,7 @@ class DeployedRobot {
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
   void abandon_listeners() { outlet_.abandon(); }
 
+  void close_fleet_link() { fleet_.close(); }
   // As in RobotHost.
   bool await_log(Duration patience) { return host_.await_log(patience); }
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }

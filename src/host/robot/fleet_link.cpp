@@ -54,6 +54,11 @@ class FleetLink::Running final : vda5050::Robot {
                             std::bind_front(&Running::on_lost, this)}),
         thread_(std::bind_front(&Running::run, this)) {}
 
+  void close() {
+    thread_ = {};
+    broker_.close();
+  }
+
   void sense(const std::function<void(vda5050::Facts&)>& change) {
     const std::lock_guard lock(sensed_mutex_);
     change(sensed_);
@@ -88,6 +93,7 @@ class FleetLink::Running final : vda5050::Robot {
     lock.unlock();
     facts.now = clock_.now();
     facts.rested_at = robot_.base().rested_at();
+    facts.commanded_m = robot_.base().commanded_m();
     facts.halt = halt();
     return facts;
   }
@@ -198,6 +204,10 @@ FleetLink::FleetLink(const std::optional<vda5050::Settings>& settings, DeployedR
 }
 
 FleetLink::~FleetLink() = default;
+
+void FleetLink::close() {
+  if (running_) running_->close();
+}
 
 void FleetLink::on_pose(Instant measured, std::span<const float> state) {
   if (!running_ || measured > io::system_clock().now()) return;

@@ -158,6 +158,18 @@ def test_a_vehicle_in_cpp_may_exit_in_mid_drive_or_while_it_dials(site):
         assert site.spawn("robot-1", *command, ms).wait(PATIENCE_S) == 0
 
 
+def test_a_vehicle_that_is_never_freed_goes_offline(site):
+    site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
+    manager = FleetManager(site)
+    vehicle = site.spawn("robot-1", site.compile(ROOT / "tests/real/vda5050/vehicle.cpp"),
+                         site.robot_config("robot-1", rest=manager.table()), FRAME, 600_000)
+    manager.locates()
+    manager.assign(line("a", [0, 900]))
+    assert vehicle.wait(PATIENCE_S) == 0
+    last = manager.hears("connection", lambda said: said["connectionState"] != "ONLINE")
+    assert last["connectionState"] == "OFFLINE"
+
+
 def test_a_robot_that_cannot_connect_says_why_and_still_works(site):
     site.server(Kserve(slow(0.03, steady(0.8))).url)
     manager = FleetManager(site)

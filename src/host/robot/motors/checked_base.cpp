@@ -64,6 +64,9 @@ guard::Senses CheckedBase::sense() {
 void CheckedBase::send(const guard::Command& command) {
   base_.send(command);
   rested_at_ = command.velocity == Velocity{} ? seen_at_rest_ : kNever;
+  if (!command.between_ticks) {
+    commanded_m_ += std::abs(command.velocity.linear_um_s / 1e6) * to_seconds(kTickPeriod);
+  }
   if (!command.between_ticks) check_.on_command(clock_.now(), command.velocity, command.source);
 }
 
