@@ -234,6 +234,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A blocked Notice hung close() and the exit](blocked-notice-hangs-exit.md) | fixed |
 | [A clean exit did not repeat a last zero that was lost](last-zero-lost-at-exit.md) | fixed |
 | [A descriptor_base that was made before a fork never drove](base-made-before-fork.md) | fixed |
+| [A destroyed robot stayed online and obeyed its fleet manager](destroyed-robot-stays-online.md) | fixed |
 | [A forked worker's Robot said nothing, if its parent had had one](forked-robot-is-mute.md) | fixed |
 | [A hold that was set just before `exit()` was lost](exit-loses-hold.md) | fixed |
 | [A listener's exit() cut short the brake of another exit()](listener-exit-cuts-brake.md) | fixed |
@@ -551,6 +552,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
+| [With a frozen position, a robot drove past the end of its base](frozen-position-drives-past-base.md) | fixed |
 | [With a restart and a wrong clock, an older instruction ended a later park](restart-forgets-clock-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [With a restart in the outage, a repeater's older false lifted a later hold](outage-and-restart-lift-later-hold.md) | fixed |
 | [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
