@@ -54,10 +54,10 @@ TEST_F(Orders, AreNotListedByAWipedRelayBeforeTheOthersCanHaveFoundIt) {
 TEST_F(Orders, AreNotSaidToBeObeyedWhileARelayIsNotHeard) {
   for (const char* name : {"a", "b", "c"}) start(name, {"a", "b", "c"});
   const orders::Errand errand{.give = hold(), .roll_call = hold(), .wait = true};
-  EXPECT_TRUE(run(errand).all_obey(hold()));
+  EXPECT_TRUE(run(errand).all_obey());
   hosts_["c"].port->unplug();
   const orders::Findings found = run(errand);
-  EXPECT_TRUE(found.durable() && !found.all_obey(hold()));
+  EXPECT_TRUE(found.durable() && !found.all_obey());
   EXPECT_THAT(found.relays_not_counted(), ElementsAre("c"));
 }
 

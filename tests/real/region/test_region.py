@@ -398,12 +398,60 @@ def test_one_order_holds_every_site_and_names_one_that_it_misses(make_region):
 
     for relay in region.sites["york"].relays:
         relay.kill()
+    named = [f"{name}={site.addresses[0]}" for name, site in region.sites.items()]
     missed = order("hold", "--all", "--why", "again", "--timeout", 2, exit=5)
     assert missed["problems"][0].startswith("at york, no relay answered")
-    assert "Repeat the command when the site is back" in missed["problems"][-1]
+    assert f"leash order repeat {missed['id']}" in missed["problems"][-1]
     assert stands(leeds)
+    assert [one["whom"] for one in region.status(*named)["orders"]] == [
+        "all robots (not known at york)"]
     for relay in range(len(region.sites["york"].relays)):
         region.sites["york"].start_relay(relay)
     order("lift", local["id"])
     york.drives()
-    assert [one["whom"] for one in region.status()["orders"]] == ["all robots, but ONLY at leeds"]
+    assert [one["whom"] for one in region.status()["orders"]] == ["all robots, but NOT at york"]
+
+
+def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there(make_region):
+    region = make_region("leeds")
+    region.keys("issue", "region", "desk", "--role", "operator")
+    region.add("york")
+    region.install("leeds")
+    region.pool(2)
+    leeds, york = (site.robot().drives() for site in region.sites.values())
+
+    def order(*words, exit=0):
+        done = region.hub.leash("order", *words, "--key", "desk.key", "--json")
+        assert done.returncode == exit, done.stderr
+        return json.loads(done.stdout)
+
+    def obeys(robot, given):
+        return any(given["id"] in words for words in robot.do("robot.restraints()"))
+
+    limit = order("limit", 0.3, "--all", "--why", "fog", exit=5)
+    hold = order("hold", "--all", "--why", "recall", "--wait", exit=5)
+    assert "does NOT reach york" in hold["problems"][0] and obeys(leeds, hold)
+    assert region.says("orders_differ", f"leash order repeat {hold['id']}")
+    assert region.status()["findings"][0]["level"] == "fault"
+
+    region.keys("issue", "region", "desk", "watcher", "--role", "operator")
+    region.install("york")
+    assert order("repeat", limit["id"], "--wait")["obeying"] == ["york/robot-1"]
+    assert obeys(york, limit) and not obeys(york, hold)
+    region.hub.spawn("watcher", LEASH, "watch", region.sites["leeds"].addresses[0],
+                     "--listen", f"127.0.0.1:{free_port()}", "--key", "watcher.key")
+    assert wait_for(lambda: obeys(york, hold), 20)
+    assert [(one["by"], one["in_force_at"]) for one in order("list")] == [
+        ("desk", ["leeds", "york"])] * 2
+
+    named = order("hold", "--robots", "leeds/robot-1", "--why", "loose load", "--wait")
+    assert named["obeying"] == ["leeds/robot-1"]
+    order("lift", hold["id"])
+    york.drives()
+    region.keys("site", "region/leeds.toml", "--name", "leeds-north")
+    region.keys("issue", "region", "desk")
+    region.install("leeds"), region.install("york")
+    assert wait_for(lambda: not region.hub.leash("order", "list", "--key", "desk.key").returncode,
+                    20)
+    order("lift", named["id"])
+    leeds.drives()
