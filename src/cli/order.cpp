@@ -1,4 +1,5 @@
 // `leash order`: the control room's orders to a fleet.
+#include <functional>
 #include <memory>
 
 #include "cli/command.h"
@@ -29,30 +30,57 @@ Exit print_reply(const Reply& reply, bool json) {
 }
 
 // A flag with an empty value, as from an unset variable, must not widen the order to all robots.
-template <typename Value>
-CLI::Option* add_narrowing(CLI::App& verb, const std::string& name, std::optional<Value>& value,
-                           const std::string& help) {
+template <typename Given, typename Value>
+CLI::Option* add_narrowing(
+    CLI::App& verb, const std::string& name, std::optional<Value>& value, const std::string& help,
+    std::type_identity_t<std::function<Value(const Given&)>> read = std::identity()) {
   return verb
-      .add_option_function<Value>(
-          name, [&value](const Value& given) { value = given; }, help)
+      .add_option_function<Given>(
+          name, [&value, read](const Given& given) { value = read(given); }, help)
       ->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
+}
+
+// At each comma that is not inside a pattern's [...].
+std::vector<std::string> split_patterns(const std::vector<std::string>& lists) {
+  std::vector<std::string> patterns;
+  for (const std::string& list : lists) {
+    std::size_t start = 0;
+    for (std::size_t at = 0; at < list.size(); ++at) {
+      if (list[at] == '[' && list.find(']', at) != list.npos) at = list.find(']', at);
+      if (list[at] != ',') continue;
+      patterns.push_back(list.substr(start, at - start));
+      start = at + 1;
+    }
+    patterns.push_back(list.substr(start));
+  }
+  return patterns;
+}
+
+std::vector<double> read_corners(const std::string& list) {
+  std::vector<double> numbers;
+  for (const std::string& word : CLI::detail::split(list, ',')) {
+    if (!CLI::detail::lexical_cast(word, numbers.emplace_back()))
+      throw CLI::ConversionError(word, "--area");
+  }
+  return numbers;
 }
 
 void add_choice_of_robots(CLI::App& verb, OrderFlags& flags) {
   control_room::Robots& robots = flags.robots;
   verb.add_option("--why", flags.manner.why, "The reason, which each robot logs")->required();
   verb.add_flag("--all", robots.all, "Every robot");
-  add_narrowing(verb, "--site", robots.site, "Only the robots of this site");
-  add_narrowing(verb, "--robots", robots.names, "Only these names, or patterns such as 'picker-*'")
-      ->delimiter(',')
+  add_narrowing<std::string>(verb, "--site", robots.site, "Only the robots of this site");
+  add_narrowing<std::vector<std::string>>(verb, "--robots", robots.names,
+                                          "Only these names, or patterns such as 'picker-*'",
+                                          split_patterns)
       ->allow_extra_args(false);
-  add_narrowing(verb, "--percent", robots.percent,
-                "Only this share of the robots. A larger share includes a smaller one");
-  add_narrowing(verb, "--area", robots.area,
-                "Only while inside X1,Y1,X2,Y2 in metres, or a polygon of more corners, or "
-                "where the position is unknown")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_narrowing<double>(verb, "--percent", robots.percent,
+                        "Only this share of the robots. A larger share includes a smaller one");
+  add_narrowing<std::string>(
+      verb, "--area", robots.area,
+      "Only while inside X1,Y1,X2,Y2 in metres, or a polygon of more corners, or "
+      "where the position is unknown. Give an order for each area",
+      read_corners);
 }
 
 }  // namespace
@@ -117,6 +145,13 @@ void add_order(CLI::App& app) {
   lift.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
   lift.add_option("--why", flags->manner.why, "The reason, for the history");
   lift.add_flag("--force", flags->manner.force, "Even if no relay knows the order");
+
+  CLI::App& repeat =
+      add_verb("repeat", "Take an order to each site that lacks it", "9f04c1d2-7",
+               [](const OrderFlags& f) { return f.caller.repeat(f.word, f.manner); });
+  repeat.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
+  repeat.add_flag("--wait", flags->manner.wait,
+                  "Wait until those sites' robots obey, and name the rest");
 
   add_verb("list", "Show the orders in force", "--history", [](const OrderFlags& f) {
     return f.caller.list(f.history, f.manner);

@@ -1,8 +1,11 @@
 #include "ops/watch.h"
 
 #include <memory>
+#include <thread>
+#include <utility>
 
 #include "cli/command.h"
+#include "control_room/operator.h"
 #include "ops/fleet/region.h"
 #include "ops/status.h"
 
@@ -13,11 +16,38 @@ struct Flags {
   ops::Relays relays{{"127.0.0.1:7300"}};
   std::string listen = "127.0.0.1:7380";
   ops::StatusForm form;
+  control_room::Operator carrier;
 };
+
+// Returns what there is to say of it.
+Result<std::string> carry_orders(const control_room::Operator& carrier) {
+  const std::vector<control_room::Reply> replies = TRY(carrier.repeat_restraints({.timeout_s = 3}));
+  std::string news;
+  for (const control_room::Reply& reply : replies) {
+    news += reply.text;
+    for (const std::string& problem : reply.problems) news += fmt::format("leash: {}\n", problem);
+  }
+  return news;
+}
+
+[[noreturn]] void carry_orders_for_ever(const control_room::Operator& carrier, std::string said) {
+  while (true) {
+    std::this_thread::sleep_for(2s);
+    const Result<std::string> carried = carry_orders(carrier);
+    const std::string news =
+        carried ? *carried : fmt::format("leash: {}\n", carried.error().message);
+    if (std::exchange(said, news) != news) fmt::print(stderr, "{}", news);
+  }
+}
 
 Result<Exit> watch(const Flags& flags) {
   const Result<ops::Port> port = ops::Port::open(flags.listen);
   if (!port) return fail("{}; choose another address with --listen", port.error().message);
+  if (!flags.carrier.key_file.empty()) {
+    const std::string news = TRY(carry_orders(flags.carrier));
+    fmt::print(stderr, "{}", news);
+    std::thread(carry_orders_for_ever, flags.carrier, news).detach();
+  }
   fmt::print(stderr, "The live page is at http://{}/\n", port->address());
   ops::watch_for_ever(*port, flags.relays);
 }
@@ -49,6 +79,9 @@ void add_watch(CLI::App& app) {
                                "leash watch 10.0.0.7:7300", [flags] { return watch(*flags); });
   add_relays(page, flags->relays);
   page.add_option("--listen", flags->listen, "Where to serve it")->capture_default_str();
+  page.add_option("--key", flags->carrier.key_file,
+                  "An operator's key for a region. With it, the region's holds and limits are "
+                  "taken to each site that lacks them");
 
   CLI::App& once = add_command(
       app, "status",

@@ -3,15 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
-#include <ranges>
 #include <set>
 
 #include "base/quotes.h"
 #include "base/time.h"
 #include "base/try.h"
 #include "control_room/replies.h"
-#include "guard/limits.h"
+#include "control_room/selection.h"
 #include "io/net/secure_network.h"
 #include "keys/key_files.h"
 
@@ -38,7 +36,14 @@ class Call {
     network_.reschedule();
     stop_once_done();
     loop_.run();
-    return {messenger_.errand(), messenger_.findings(), warnings_};
+    Round round{messenger_.errand(), messenger_.findings(), warnings_};
+    if (!is_for_region(round.errand.site)) return round;
+    for (const Findings& site : round.sites) {
+      for (const std::string& other : site.region) {
+        if (!seeds_.contains(other)) round.beyond_key.insert(other);
+      }
+    }
+    return round;
   }
 
   [[nodiscard]] wire::Signature sign() const {
@@ -65,10 +70,32 @@ class Call {
     wire::History::Entry entry;
     *entry.mutable_order() = order;
     *entry.mutable_lifted() = sign();
-    return run({.lift = entry, .site = order.robots().site()});
+    const std::string& site = order.robots().site();
+    return run({.lift = entry, .site = seeds_.contains(site) && !manner_.force ? site : ""});
+  }
+
+  // To the sites that are known to lack it, if there are any. A relay takes only what the caller
+  // has signed.
+  std::optional<Round> copy(wire::Order order, const Round& reading) {
+    std::set<std::string> skips;
+    for (const Findings& site : reading.sites) {
+      if (!site.caught_up || site.book.find(orders::id_of(order)) != nullptr)
+        skips.insert(site.site);
+    }
+    if (skips.size() == reading.sites.size()) return {};
+    if (order.first_by().empty()) order.set_first_by(order.given().by());
+    order.mutable_given()->set_by(key_.claim.identity.name);
+    return run({.give = order,
+                .roll_call = manner_.wait ? std::optional(order) : std::nullopt,
+                .skips = skips,
+                .wait = manner_.wait});
   }
 
  private:
+  [[nodiscard]] bool is_for_region(const std::string& site) const {
+    return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
+  }
+
   void stop_once_done() {
     messenger_.done() ? loop_.stop() : timer_.set(loop_.clock().now() + 2ms);
   }
@@ -104,36 +131,9 @@ Result<std::unique_ptr<Call>> Call::open(const Operator& caller, const Manner& m
   return std::make_unique<Call>(key, seeds, manner);
 }
 
-// What is out of range, or no number, becomes a value that orders::check() refuses.
-std::uint32_t whole(double value) {
-  return value > 0 ? static_cast<std::uint32_t>(std::min<double>(std::round(value), UINT32_MAX))
-                   : 0;
-}
-
 Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) const {
-  const bool narrower = robots.names || robots.percent || robots.area;
-  if (robots.all ? narrower : !narrower && !robots.site) {
-    return fail(
-        "choose the robots: either --all, or any of --site, --robots, --percent and --area");
-  }
-  wire::Selection& selection = *order.mutable_robots();
-  if (robots.site) {
-    if (robots.site->empty() || !seeds_.contains(*robots.site)) {
-      return fail("this key is for no site {}; its sites are [{}]", in_quotes(*robots.site),
-                  fmt::join(std::views::keys(seeds_), ", "));
-    }
-    selection.set_site(*robots.site);
-  }
-  // With an empty list, the order would be for all.
-  if (robots.names && robots.names->empty()) return fail("the list of robots' names is empty");
-  if (robots.area && robots.area->empty()) return fail("the area has no corners");
-  if (robots.names) *selection.mutable_names() = {robots.names->begin(), robots.names->end()};
-  if (robots.percent) selection.set_hundredths(whole(100 * *robots.percent));
-  std::vector<double> at = robots.area.value_or(std::vector<double>());
-  if (at.size() == 4) at = {at[0], at[1], at[2], at[1], at[2], at[3], at[0], at[3]};
-  for (const double value : at) {
-    selection.add_area(std::abs(value) < 1e9 ? static_cast<float>(value) : NAN);
-  }
+  *order.mutable_robots() = TRY(select(robots, seeds_));
+  order.set_regional(is_for_region(order.robots().site()));
   *order.mutable_given() = sign();
   TRY(orders::check(order));
   return order;
@@ -147,6 +147,22 @@ Result<Reply> give(const Operator& caller, const wire::Order& order, const Robot
 
 bool all_caught_up(const Round& round) {
   return std::ranges::all_of(round.sites, &Findings::caught_up);
+}
+
+bool is_lifted_anywhere(const Round& reading, orders::Id id) {
+  return std::ranges::any_of(reading.sites,
+                             [&](const Findings& site) { return site.book.is_lifted(id); });
+}
+
+std::map<orders::Id, wire::Order> in_force_anywhere(const Round& reading) {
+  std::map<orders::Id, wire::Order> all;
+  for (const Findings& site : reading.sites) {
+    for (const wire::Order& order : site.book.orders()) {
+      wire::Order& known = all.try_emplace(orders::id_of(order), order).first->second;
+      if (order.first_by().empty()) known = order;
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -195,25 +211,12 @@ Result<Reply> Operator::clear(const Robots& robots, const Manner& manner) const 
   order.set_kind(wire::Order::CLEAR);
   const auto call = TRY(Call::open(*this, manner));
   order = TRY(call->complete(order, robots));
-  const Round before = call->run({.roll_call = order, .site = order.robots().site()});
-  order.mutable_robots()->clear_names();
-  order.mutable_robots()->clear_hundredths();
-  for (const Findings& site : before.sites) {
-    for (const auto& [name, robot] : site.robots) {
-      if (robot.fault() == 0) continue;
-      order.mutable_robots()->add_names(name);
-      order.add_faults(robot.fault());
-    }
-  }
-  if (order.faults().empty()) {
-    if (!all_caught_up(before)) return reply_to_no_change(before);
+  const Round round = call->give(order, true);
+  const auto is_sound = [](const Findings& site) { return site.robots.empty() && site.all_obey(); };
+  if (std::ranges::all_of(round.sites, is_sound)) {
     return fail("of those robots, none that the relays hear has a fault of its base");
   }
-  if (!orders::check(order))
-    return fail("{} faults are too many to clear at once", order.faults_size());
-  const Round given = call->give(order, true);
-  if (given.errand.give->has_id()) call->lift(*given.errand.give);
-  return reply_to_change(given);
+  return reply_to_change(round);
 }
 
 Result<Reply> Operator::lift(const std::string& id, const Manner& manner) const {
@@ -222,16 +225,49 @@ Result<Reply> Operator::lift(const std::string& id, const Manner& manner) const 
   const auto call = TRY(Call::open(*this, manner));
   TRY(orders::check(call->sign()));
   const Round before = call->run({.seeks = orders::id_of(order)});
-  bool known = manner.force;
-  for (const Findings& site : before.sites) {
-    const wire::Order* found = site.book.find(orders::id_of(order));
-    if (found != nullptr) order = *found;
-    known |= found != nullptr || site.book.is_lifted(orders::id_of(order));
+  const auto in_force = in_force_anywhere(before);
+  if (const auto found = in_force.find(orders::id_of(order)); found != in_force.end()) {
+    return reply_to_change(call->lift(found->second));
   }
-  if (known) return reply_to_change(call->lift(order));
+  if (manner.force || is_lifted_anywhere(before, orders::id_of(order))) {
+    return reply_to_change(call->lift(order));
+  }
   if (!all_caught_up(before)) return reply_to_no_change(before);
   return fail(
       "no relay knows the order {}; see `leash order list`. If a robot obeys it, add --force", id);
+}
+
+Result<Reply> Operator::repeat(const std::string& id, const Manner& manner) const {
+  const wire::OrderId parsed = TRY(orders::parse_id(id));
+  const orders::Id sought = orders::id_of(parsed.series(), parsed.number());
+  const auto call = TRY(Call::open(*this, manner));
+  const Round reading = call->run({});
+  if (is_lifted_anywhere(reading, sought)) {
+    return fail("{0} has been lifted; to end it at every site, run `leash order lift {0}`", id);
+  }
+  const auto in_force = in_force_anywhere(reading);
+  if (!in_force.contains(sought)) {
+    if (!all_caught_up(reading)) return reply_to_no_change(reading);
+    return fail("no relay knows the order {}; see `leash order list`", id);
+  }
+  const wire::Order& order = in_force.at(sought);
+  if (!order.robots().site().empty()) return fail("{} is for {} alone", id, order.robots().site());
+  return reply_to_repeat(order, reading, call->copy(order, reading));
+}
+
+Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) const {
+  if (TRY(io::read_key(key_file)).passes.empty()) {
+    return fail("{} is one site's key; issue one from the region's folder", key_file.string());
+  }
+  const auto call = TRY(Call::open(*this, manner));
+  const Round reading = call->run({});
+  std::vector<Reply> replies;
+  for (const auto& [id, order] : in_force_anywhere(reading)) {
+    if (!order.regional() || !orders::restrains(order) || is_lifted_anywhere(reading, id)) continue;
+    if (const auto copied = call->copy(order, reading)) replies.push_back(reply_to_change(*copied));
+  }
+  replies.push_back({.problems = reply_to_list(reading).problems});
+  return replies;
 }
 
 Result<Reply> Operator::list(bool history, const Manner& manner) const {

@@ -44,9 +44,15 @@ struct Operator {
   [[nodiscard]] Result<Reply> limit(double m_s, const Robots& robots, const Manner& manner) const;
   [[nodiscard]] Result<Reply> model(const std::string& version, const std::string& fallback,
                                     const Robots& robots, const Manner& manner) const;
-  // Only the faults that stand now. It always waits, and then lifts its own order.
+  // Only the faults that stand now. It always waits, and clears nothing once it has ended.
   [[nodiscard]] Result<Reply> clear(const Robots& robots, const Manner& manner) const;
   [[nodiscard]] Result<Reply> lift(const std::string& id, const Manner& manner) const;
+  // Takes an order that is in force to each site that lacks it, under the same id.
+  [[nodiscard]] Result<Reply> repeat(const std::string& id, const Manner& manner) const;
+  // Does so for each hold and limit that is for the whole region, with a Reply for each, and one
+  // for the reading. Nothing that frees or steers a robot is copied unasked, since any one site
+  // could have made it up.
+  [[nodiscard]] Result<std::vector<Reply>> repeat_restraints(const Manner& manner) const;
   [[nodiscard]] Result<Reply> list(bool history, const Manner& manner) const;
 };
 

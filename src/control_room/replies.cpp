@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/quotes.h"
+
 namespace leash::control_room {
 namespace {
 
@@ -42,6 +44,7 @@ Json json_of(const wire::Order& order) {
   if (robots.has_hundredths()) json["percent"] = robots.hundredths() / 100.0;
   if (orders::has_area(order)) json["area"] = robots.area();
   json.update(json_of(order.given()));
+  if (!order.first_by().empty()) json["first_by"] = order.first_by();
   return json;
 }
 
@@ -86,7 +89,17 @@ struct Complaints {
   }
 };
 
+void check_key(const Round& round, Reply& reply) {
+  if (round.beyond_key.empty()) return;
+  reply.outcome = Reply::Outcome::kFailed;
+  reply.problems.push_back(fmt::format(
+      "this key does NOT reach {}. Issue the key again. If that site has left the region, install "
+      "each other site's keyring",
+      fmt::join(round.beyond_key, ", ")));
+}
+
 void check_reading(const Round& reading, Reply& reply) {
+  check_key(reading, reply);
   for (const orders::Findings& site : reading.sites) {
     const Complaints complaints{reply, site};
     if (!complaints.check_reach(reading)) continue;
@@ -116,13 +129,20 @@ void check_durable(const Complaints& complaints) {
                   "these relays run 0.4.0, and ignore orders until they are upgraded");
 }
 
-std::string excuse_of(const Answering& robot) {
+std::string excuse_of(const Answering& robot, const orders::Errand& errand) {
+  if (errand.clears() && robot.state() == Answering::TOO_OLD) {
+    return "it runs 0.4.0 or 0.5.0, so clear any fault on the robot itself";
+  }
+  if (errand.clears() && robot.state() == Answering::SLOWING) {
+    return fmt::format(
+        "its base's fault is not seen to be cleared{}",
+        orders::has_area(*errand.give) ? ". An area clears no robot that has no position" : "");
+  }
   if (robot.state() == Answering::TOO_OLD) {
     return "it gets no plans until it is upgraded, since 0.4.0 obeys only holds, and 0.5.0 may not "
            "know where it is";
   }
-  if (robot.state() == Answering::SLOWING)
-    return "it has the order, and is not yet seen to slow, or its base still has a fault";
+  if (robot.state() == Answering::SLOWING) return "it has the order, and is not yet seen to slow";
   return fmt::format("it has not confirmed the order, and was last heard {:.1f} s ago",
                      robot.silent_ms() / 1e3);
 }
@@ -138,6 +158,21 @@ std::string uncounted_at(const orders::Findings& site) {
   return fmt::format("Robots of {} are not counted, and MAY NOT OBEY.\n", fmt::join(names, ", "));
 }
 
+// Such a robot may be off, so the order stands all the same.
+void check_names(const Round& round, Reply& reply) {
+  for (const std::string& pattern : round.errand.give->robots().names()) {
+    const auto fits = [&](const std::string& robot) { return orders::fits(pattern, robot); };
+    const auto has_one = [&](const orders::Findings& site) {
+      return std::ranges::any_of(std::views::keys(site.robots), fits) ||
+             std::ranges::any_of(site.elsewhere, fits);
+    };
+    if (std::ranges::any_of(round.sites, has_one)) continue;
+    if (round.errand.wait) reply.outcome = std::max(reply.outcome, Reply::Outcome::kNotObeyed);
+    reply.problems.push_back(
+        fmt::format("{} fits none of the robots that the relays hear now", in_quotes(pattern)));
+  }
+}
+
 void add_roll_call(const Round& round, Reply& reply, Json& json) {
   Json obeying = Json::array();
   Json others = Json::array();
@@ -149,17 +184,22 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
         obeying.push_back(name);
         continue;
       }
-      others.push_back({{"robot", name}, {"why", excuse_of(robot)}});
-      named += fmt::format("  {}: {}\n", name, excuse_of(robot));
+      const std::string excuse = excuse_of(robot, round.errand);
+      others.push_back({{"robot", name}, {"why", excuse}});
+      named += fmt::format("  {}: {}\n", name, excuse);
+      if (!round.errand.wait && robot.state() == Answering::TOO_OLD) {
+        reply.problems.push_back(fmt::format("{}: {}", name, excuse));
+      }
     }
-    if (!round.errand.wait || site.all_obey(*round.errand.give)) continue;
+    if (!round.errand.wait || site.all_obey()) continue;
     named += uncounted_at(site);
     const Complaints complaints{reply, site};
     complaints.add(Reply::Outcome::kNotObeyed, "not every robot is known to obey");
     complaints.name(site.unreached, "these relays cannot be asked from here about their robots");
   }
   const std::size_t all = obeying.size() + others.size();
-  if (all == 0 && reply.outcome != Reply::Outcome::kFailed) {
+  if (round.errand.skips.empty()) check_names(round, reply);
+  if (all == 0 && reply.problems.empty()) {
     reply.problems.emplace_back("the order is for none of the robots that the relays hear now");
   }
   if (!round.errand.wait) return;
@@ -168,20 +208,25 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
   json["not_obeying"] = std::move(others);
 }
 
-}  // namespace
+std::string how_to_reach_a_missed_site(const orders::Errand& errand) {
+  if (!errand.give || errand.clears()) return "Repeat the command when the site is back";
+  return fmt::format("Run `leash order repeat {}` when the site is back",
+                     orders::id_text(*errand.give));
+}
 
-Reply reply_to_change(const Round& round) {
+// `reply` has the problems so far.
+Reply add_change(const Round& round, Reply reply) {
   const orders::Errand& errand = round.errand;
   const wire::Order& order = errand.give ? *errand.give : errand.lift->order();
-  if (!order.has_id()) return reply_to_no_change(round);
-  Reply reply;
   std::vector<std::string> saved;
   for (const orders::Findings& site : round.sites) {
     const Complaints complaints{reply, site};
-    if (complaints.check_reach(round)) check_durable(complaints);
+    if (complaints.check_reach(round) && (!errand.clears() || site.refused))
+      check_durable(complaints);
     if (round.sites.size() > 1 && site.relays.empty()) {
-      complaints.add({}, "it will NOT arrive by itself. Repeat the command when the site is back");
+      complaints.add({}, "it has NOT arrived. " + how_to_reach_a_missed_site(errand));
     }
+    if (errand.clears()) continue;
     for (const std::string& relay : site.relays_that_are(Holder::SAVED)) {
       saved.push_back(name_at(site, relay));
     }
@@ -192,13 +237,31 @@ Reply reply_to_change(const Round& round) {
   json["durable"] = durable;
   json["saved_by"] = saved;
   reply.text = fmt::format("{}\n", words_of(order));
-  if (durable) {
+  if (durable && !saved.empty()) {
     reply.text += fmt::format("The {} is saved by {}.\n", errand.lift ? "lift" : "order",
                               fmt::join(saved, ", "));
   }
   if (errand.roll_call) add_roll_call(round, reply, json);
   json["problems"] = reply.problems;
   reply.json = dump(json);
+  return reply;
+}
+
+}  // namespace
+
+Reply reply_to_change(const Round& round) {
+  if (round.errand.give && !round.errand.give->has_id()) return reply_to_no_change(round);
+  Reply reply;
+  check_key(round, reply);
+  return add_change(round, reply);
+}
+
+Reply reply_to_repeat(const wire::Order& order, const Round& reading,
+                      const std::optional<Round>& copied) {
+  Reply reply;
+  check_reading(reading, reply);
+  reply = add_change(copied.value_or(Round{{.give = order}}), reply);
+  if (reply.outcome != Reply::Outcome::kFailed) reply.text += "It is in force at every site.\n";
   return reply;
 }
 
@@ -222,8 +285,9 @@ Reply reply_to_list(const Round& reading) {
   for (const orders::Findings& site : reading.sites) {
     for (const auto& entry : site.history.message().entries()) place(entry.order()).entry = entry;
     for (const wire::Order& order : site.book.orders()) {
-      *place(order).entry.mutable_order() = order;
-      place(order).sites.push_back(site.site);
+      auto& [entry, sites] = place(order);
+      if (sites.empty() || order.first_by().empty()) *entry.mutable_order() = order;
+      if (sites.empty() || sites.back() != site.site) sites.push_back(site.site);
     }
   }
   Reply reply;
@@ -239,9 +303,11 @@ Reply reply_to_list(const Round& reading) {
     }
     if (sites.empty() || sites.front().empty()) continue;
     json["in_force_at"] = sites;
-    if (sites.size() < reading.sites.size() && entry.order().robots().site().empty()) {
-      reply.text += fmt::format("  in force only at {}. Sites pass on neither orders nor lifts\n",
-                                fmt::join(sites, ", "));
+    for (const orders::Findings& site : reading.sites) {
+      if (!entry.order().robots().site().empty() || std::ranges::count(sites, site.site) > 0)
+        continue;
+      reply.text +=
+          fmt::format("  {} at {}\n", site.caught_up ? "NOT in force" : "not known", site.site);
     }
   }
   if (all.empty() && reply.outcome == Reply::Outcome::kWell) reply.text = "No order is in force.\n";

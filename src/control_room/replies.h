@@ -10,11 +10,15 @@ struct Round {
   orders::Errand errand;
   std::vector<orders::Findings> sites;
   std::vector<std::string> warnings;  // The network's, such as of a wrong key.
+  std::set<std::string> beyond_key;   // Sites that it was meant for, and that the key lacks.
 };
 
 Reply reply_to_change(const Round& round);
 // The relays could not say what is in force, so the command went no further.
 Reply reply_to_no_change(const Round& reading);
+// Without `copied`, no site was known to lack the order.
+Reply reply_to_repeat(const wire::Order& order, const Round& reading,
+                      const std::optional<Round>& copied);
 Reply reply_to_list(const Round& reading);
 
 }  // namespace leash::control_room

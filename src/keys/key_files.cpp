@@ -129,6 +129,7 @@ Result<NodeKey> parse_key(config::Document document) {
       table.refuse("name", "this site is listed twice; issue the key again");
     }
   }
+  key.only_these_sites = root.boolean("only_these_sites", false);
   const config::Table first = tables.empty() ? root : tables.front();
   key.claim.secret_id = read_secret_id(first);
   key.key = read_secret(first);
@@ -156,7 +157,9 @@ Result<Keyring> parse_keyring(config::Document document) {
         "sites", Sharing::kThisSite, {{"some", Sharing::kSomeSites}, {"all", Sharing::kAllSites}});
     const Keyring::Node node{identity.role,       identity.weight, secret_id,
                              identity.generation, revoked,         sharing};
-    if (!keyring.nodes.emplace(identity.name, node).second) {
+    if (identity.name.starts_with(kRegionSitePrefix) && revoked == 0) {
+      keyring.region.push_back(identity.name.substr(kRegionSitePrefix.size()));
+    } else if (!keyring.nodes.emplace(identity.name, node).second) {
       table.refuse("name", "this node is listed twice; keep the entry with the higher numbers");
     }
   }
@@ -198,6 +201,7 @@ Result<> write_key(const fs::path& path, const NodeKey& key, std::string_view si
     text +=
         fmt::format("secret_id = \"{:08x}\"\nkey = {}\n", key.claim.secret_id, to_toml(key.key));
   } else {
+    if (key.only_these_sites) text += "only_these_sites = true\n";
     // One array, so that a copy that was cut short is refused, and does not just lack some sites.
     text += "sites = [\n";
     for (const Pass& pass : key.passes) {
@@ -214,7 +218,12 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
       "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n";
   if (!keyring.site.name.empty()) text += fmt::format("site = {{{}}}\n", to_toml(keyring.site));
   text += "nodes = [\n";
-  for (const auto& [name, node] : keyring.nodes) {
+  std::map<std::string, Keyring::Node> entries = keyring.nodes;
+  for (const std::string& site : keyring.region) {
+    entries.insert({std::string(kRegionSitePrefix) + site,
+                    {.secret_id = secret_id(keyring.secrets.back()), .issued = 1}});
+  }
+  for (const auto& [name, node] : entries) {
     text += fmt::format("  {{{}, secret_id = \"{:08x}\"{}, revoked = {}}},\n",
                         to_toml({name, node.role, node.weight, node.issued}, ", "), node.secret_id,
                         to_toml(node.sharing), node.revoked);

@@ -149,6 +149,8 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
   wire::Identity identity{.name = name, .role = role, .weight = weight};
   TRY(check_identity(identity));
   if (is_retired_secret(name)) return fail("a name may not begin with {}", kRetiredSecretPrefix);
+  if (name.starts_with(kRegionSitePrefix))
+    return fail("a name may not begin with {}", kRegionSitePrefix);
   Keyring::Node& node = keyring.nodes[name];
   const std::uint32_t last = std::max(node.issued, node.revoked);
   if (last == kMaxGeneration) {

@@ -19,6 +19,8 @@ namespace leash::io {
 
 using Secret = std::array<std::uint8_t, 32>;
 
+// A file lists each of Keyring::region as if it were a node, so that every release reads it.
+inline constexpr std::string_view kRegionSitePrefix = "region-site:";
 inline constexpr std::size_t kMaxSecrets = 8;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
@@ -44,7 +46,8 @@ struct Pass {
 struct NodeKey {
   Claim claim;
   Secret key{};
-  std::vector<Pass> passes;  // If there are any, the two above are those of the first.
+  std::vector<Pass> passes;       // If there are any, the two above are those of the first.
+  bool only_these_sites = false;  // An operator's key that is not meant for the whole region.
 
   // With no name, it is the key of one keyring. For a site that it has no pass to, it opens
   // nothing.
@@ -74,6 +77,8 @@ struct Keyring {
   // It ties the keyring to older ones with which it shares no secret.
   std::map<std::string, Node> nodes;
   wire::Site site;  // It has no name unless the cluster is a site of a region.
+  // All sites of that region, so that an operator's key which lacks one is found out.
+  std::vector<std::string> region;
 };
 
 Secret random_secret();

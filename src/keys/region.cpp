@@ -46,6 +46,12 @@ Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringRea
   return region;
 }
 
+void introduce_sites(Region& region) {
+  std::vector<std::string> sites;
+  for (const auto& [file, keyring] : region) sites.push_back(keyring.site.name);
+  for (auto& [file, keyring] : region) keyring.region = sites;
+}
+
 const Keyring* find_site(const Region& region, const Claim& claim) {
   for (const auto& [file, keyring] : region) {
     if (std::ranges::count(keyring.secrets, claim.secret_id, secret_id) > 0) return &keyring;
@@ -68,6 +74,7 @@ Result<NodeKey> issue_shared_key(std::span<Keyring* const> keyrings, wire::Ident
     identity.generation = std::max(identity.generation, next.claim.identity.generation);
   }
   NodeKey key{{identity}};
+  key.only_these_sites = identity.role == wire::Role::kOperator && sharing == Sharing::kSomeSites;
   for (Keyring* keyring : keyrings) {
     Keyring::Node& node = keyring->nodes.at(identity.name);
     node.issued = identity.generation;

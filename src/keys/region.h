@@ -23,6 +23,9 @@ using Region = std::vector<KeyringFile>;
 using KeyringReader = std::function<Result<Keyring>(const std::filesystem::path&)>;
 Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringReader& read);
 
+// Lets each keyring list the sites of all.
+void introduce_sites(Region& region);
+
 // The one with the secret that the claim names. Null if there is none.
 const Keyring* find_site(const Region& region, const Claim& claim);
 

@@ -26,6 +26,21 @@ double distance_to_edge(Point a, Point b, Point point) {
   return std::abs(a + along * (b - a) - point);
 }
 
+bool crosses_itself(const wire::Selection& robots) {
+  const auto parts = [&](int edge, int other) {
+    const Point a = corner(robots, edge);
+    const Point b = corner(robots, edge + 1);
+    return side(a, b, corner(robots, other)) * side(a, b, corner(robots, other + 1)) < 0;
+  };
+  for (int i = 0; i < robots.area_size() / 2; ++i) {
+    for (int k = 0; k + 1 < i; ++k) {
+      const bool are_neighbours = k == 0 && i + 1 == robots.area_size() / 2;
+      if (!are_neighbours && parts(i, k) && parts(k, i)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Position> position_in(std::span<const float> state) {
@@ -47,13 +62,16 @@ Result<> check_area(const wire::Selection& robots) {
         "site from them, and from the robots' positions",
         kMapReachM / 1000);
   }
+  if (crosses_itself(robots)) {
+    return fail("the area's edges cross; give its corners in their order around it");
+  }
   for (int i = 1; i < corners; ++i) {
     if (side(corner(robots, 0), corner(robots, i), corner(robots, i + 1)) != 0) return {};
   }
   return fail("the area's corners lie on one line, so no robot could be inside it");
 }
 
-// By the winding number, so that a polygon which crosses itself has all that it encloses.
+// By the winding number, so that an old polygon which crosses itself has all that it encloses.
 double metres_outside(const wire::Selection& robots, const Position& position) {
   const int corners = robots.area_size() / 2;
   const Point robot(position.x_m, position.y_m);

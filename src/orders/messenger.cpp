@@ -53,10 +53,8 @@ std::vector<std::string> Findings::relays_not_counted() const {
   return names.empty() ? silent_seeds : names;
 }
 
-bool Findings::all_obey(const wire::Order& order) const {
-  // It is only for robots that these relays have just named.
-  const bool clears = order.kind() == wire::Order::CLEAR;
-  return !relays.empty() && (clears || (caught_up && relays_not_counted().empty())) &&
+bool Findings::all_obey() const {
+  return !relays.empty() && caught_up && relays_not_counted().empty() &&
          std::ranges::all_of(std::views::values(robots),
                              [](const Robot& robot) { return robot.state() == Robot::OBEYS; });
 }
@@ -70,7 +68,7 @@ Messenger::Messenger(const Seeds& seeds, wire::Network& network) : network_(netw
 
 void Messenger::begin(Instant now, Errand errand) {
   errand_ = std::move(errand);
-  give_up_ = now + errand_.patience;
+  began_ = now;
   start_afresh(now);
 }
 
@@ -78,6 +76,7 @@ void Messenger::start_afresh(Instant now) {
   first_request_ = requests_ + 1;
   for (Site& site : std::views::values(sites_)) {
     site.first_report = kNever;
+    site.clearing = {};
     for (Line& line : std::views::values(site.lines)) line.report.reset();
   }
   next_round_ = now;
@@ -97,7 +96,7 @@ void Messenger::hang_up() {
 }
 
 bool Messenger::concerns(const std::string& site) const {
-  return errand_.site.empty() || errand_.site == site;
+  return (errand_.site.empty() || errand_.site == site) && !errand_.skips.contains(site);
 }
 
 Messenger::Place Messenger::find(LinkId link) {
@@ -115,7 +114,7 @@ void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer)
   line->name = peer.name;
   line->heard = now;
   line->channel.emplace(network_, link);
-  if (!done() && concerns(*site)) ask(*line);
+  if (!done() && visits(*site)) ask(sites_.at(*site), *line);
 }
 
 void Messenger::on_link_down(Instant /*now*/, LinkId link) {
@@ -158,6 +157,7 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
     return start_afresh(now);
   }
   site.first_report = std::min(site.first_report, now);
+  if (errand_.clears()) site.clearing.on_report(report);
   line.report = std::move(report);
   const auto settled = [&](const std::string& each) { return is_settled(now, each); };
   const std::optional<Id> sought = errand_.seeks;
@@ -169,15 +169,15 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
 
 void Messenger::on_timer(Instant now) {
   if (now < next_round_) return;
-  next_round_ = now >= give_up_ ? kNever : now + kRoundPeriod;
+  next_round_ = now >= began_ + errand_.patience ? kNever : now + kRoundPeriod;
   for (auto& [name, site] : sites_) {
-    if (done() || !concerns(name)) continue;
+    if (done() || !visits(name)) continue;
     for (auto& [address, line] : site.lines) {
       // A relay that has restarted no longer knows the link.
       if (line.link == LinkId{} || (line.channel && now - line.heard > kRedialAfter)) {
         dial(now, name, address, line);
       }
-      if (line.channel) ask(line);
+      if (line.channel) ask(site, line);
     }
   }
 }
@@ -189,7 +189,7 @@ void Messenger::dial(Instant now, const std::string& site, const std::string& ad
   line.heard = now;
 }
 
-void Messenger::ask(Line& line) {
+void Messenger::ask(const Site& site, Line& line) {
   wire::Envelope message;
   wire::OrderRequest& request = *message.mutable_order_request();
   request.set_number(++requests_);
@@ -199,10 +199,16 @@ void Messenger::ask(Line& line) {
   if (errand_.roll_call && !lacks_id()) *request.mutable_roll_call() = *errand_.roll_call;
   if (lacks_id()) {
     std::uint64_t audience = 0;
-    for (const std::string& site : std::views::keys(sites_)) {
-      if (concerns(site)) audience = stable_hash(site, audience);
+    for (const std::string& name : std::views::keys(sites_)) {
+      if (concerns(name)) audience = stable_hash(name, audience);
     }
     request.set_audience(audience | 1);
+  } else if (errand_.clears()) {
+    if (line.report) site.clearing.add_clearances(*line.report, request);
+    if (!request.clearances().empty()) {
+      *request.mutable_lift()->mutable_order() = *errand_.give;
+      *request.mutable_lift()->mutable_lifted() = errand_.give->given();
+    }
   } else if (errand_.give) {
     *request.mutable_give() = *errand_.give;
   }
@@ -221,6 +227,7 @@ Findings Messenger::findings_at(const std::string& name) const {
     found.history.merge(line.history.message());
     found.caught_up |= !report.catching_up();
     found.versions.insert(found.versions.end(), report.versions().begin(), report.versions().end());
+    found.region.insert(report.region().begin(), report.region().end());
     refusals += report.refusal().empty() ? 0 : 1;
     for (const std::string& trouble : {report.refusal(), report.disk_trouble()}) {
       if (!trouble.empty()) found.troubles.push_back(fmt::format("{}: {}", line.name, trouble));
@@ -232,7 +239,11 @@ Findings Messenger::findings_at(const std::string& name) const {
       merge_robot(found.robots.try_emplace(robot.name(), robot).first->second, robot);
     }
   }
-  std::erase_if(found.robots, [](const auto& entry) { return entry.second.elsewhere(); });
+  for (Findings::Robot& robot : std::views::values(found.robots)) {
+    if (errand_.clears()) robot = sites_.at(name).clearing.outcome(robot);
+    if (robot.elsewhere()) found.elsewhere.push_back(robot.name());
+  }
+  for (const std::string& robot : found.elsewhere) found.robots.erase(robot);
   for (const auto& [relay, state] : found.relays) {
     if (state >= Findings::Holder::UNSAVED && !answered.contains(relay)) {
       found.unreached.push_back(relay);
@@ -251,15 +262,17 @@ std::vector<Findings> Messenger::findings() const {
 }
 
 bool Messenger::is_settled(Instant now, const std::string& site) const {
-  if (!concerns(site)) return true;
+  if (!visits(site) || (!concerns(site) && now - began_ > kStragglersWait)) return true;
   const Instant first_report = sites_.at(site).first_report;
   if (first_report == kNever) return false;
   const Findings found = findings_at(site);
   const bool waited = now - first_report > kStragglersWait;
   const bool all_heard = waited || found.unreached.empty();
   if (found.refused || !(errand_.give || errand_.lift)) return all_heard && found.caught_up;
+  if (errand_.clears()) return found.all_obey();
+  if (errand_.roll_call && !all_heard) return false;
   return found.durable() && (waited || found.relays_that_are(Findings::Holder::UNSAVED).empty()) &&
-         (!errand_.wait || found.all_obey(*errand_.give));
+         (!errand_.wait || found.all_obey());
 }
 
 }  // namespace leash::orders

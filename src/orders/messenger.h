@@ -4,10 +4,12 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "orders/book.h"
+#include "orders/clearing.h"
 #include "wire/transport/channel.h"
 
 namespace leash::orders {
@@ -17,14 +19,17 @@ using Seeds = std::map<std::string, std::vector<std::string>>;
 
 // With neither an order nor a lift, it only reads.
 struct Errand {
-  std::optional<wire::Order> give;  // A relay gives it an id.
+  std::optional<wire::Order> give;  // A relay gives it an id, if it has none.
   std::optional<wire::History::Entry> lift;
   std::optional<wire::Order> roll_call;  // It hears of the robots that this is for.
   std::optional<Id> seeks;               // A reading ends once a relay knows of this order.
-  std::string site;                      // Empty: all.
+  std::string site;                      // Empty: all. A lift is offered to the others too.
+  std::set<std::string> skips;           // Sites.
   bool history = false;
   bool wait = false;  // Until every robot that the order is for obeys.
   Duration patience = 5s;
+
+  [[nodiscard]] bool clears() const { return give && give->kind() == wire::Order::CLEAR; }
 };
 
 // What one site's relays have reported.
@@ -40,16 +45,18 @@ struct Findings {
   std::vector<std::string> silent_seeds;
   std::vector<std::string> troubles;  // Refusals and failing disks, as sentences.
   std::vector<std::string> versions;
+  std::set<std::string> region;  // The sites that their keyrings list.
   std::map<std::string, Robot> robots;
-  bool caught_up = false;  // Some relay that answered has.
-  bool refused = false;    // By every relay that answered.
+  std::vector<std::string> elsewhere;  // Robots that the order chooses, and does not bind now.
+  bool caught_up = false;              // Some relay that answered has.
+  bool refused = false;                // By every relay that answered.
 
   [[nodiscard]] std::vector<std::string> relays_that_are(Holder::State state) const;
   // The order or lift is on two relays' disks, or on that of the only relay.
   [[nodiscard]] bool durable() const;
   // Those that may steer robots which are not in `robots`.
   [[nodiscard]] std::vector<std::string> relays_not_counted() const;
-  [[nodiscard]] bool all_obey(const wire::Order& order) const;
+  [[nodiscard]] bool all_obey() const;
 };
 
 class Messenger final : public wire::Node {
@@ -86,6 +93,7 @@ class Messenger final : public wire::Node {
   struct Site {
     std::map<std::string, Line> lines;  // By address.
     Instant first_report = kNever;
+    Clearing clearing;
   };
   struct Place {
     const std::string* site = nullptr;
@@ -94,10 +102,14 @@ class Messenger final : public wire::Node {
 
   Place find(LinkId link);
   [[nodiscard]] bool concerns(const std::string& site) const;
+  // A robot or a relay may have moved there with the order that is to be lifted.
+  [[nodiscard]] bool visits(const std::string& site) const {
+    return errand_.lift || concerns(site);
+  }
   [[nodiscard]] bool lacks_id() const { return errand_.give && !errand_.give->has_id(); }
   void start_afresh(Instant now);
   void dial(Instant now, const std::string& site, const std::string& address, Line& line);
-  void ask(Line& line);
+  void ask(const Site& site, Line& line);
   void on_report(Instant now, const std::string& name, Line& line, wire::OrderReport& report);
   [[nodiscard]] Findings findings_at(const std::string& name) const;
   [[nodiscard]] bool is_settled(Instant now, const std::string& site) const;
@@ -107,7 +119,7 @@ class Messenger final : public wire::Node {
   Errand errand_;
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
-  Instant give_up_;
+  Instant began_;
   Instant next_round_ = kNever;
 };
 

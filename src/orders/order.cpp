@@ -85,12 +85,14 @@ Result<> check(const wire::Order& order) {
   return {};
 }
 
+bool fits(const std::string& pattern, const std::string& robot) {
+  return pattern == robot || fnmatch(pattern.c_str(), robot.c_str(), 0) == 0;
+}
+
 bool selects(const wire::Order& order, const std::string& robot) {
   const wire::Selection& robots = order.robots();
-  const auto fits = [&](const std::string& pattern) {
-    return pattern == robot || fnmatch(pattern.c_str(), robot.c_str(), 0) == 0;
-  };
-  if (!robots.names().empty() && std::ranges::none_of(robots.names(), fits)) return false;
+  const auto fits_it = [&](const std::string& pattern) { return fits(pattern, robot); };
+  if (!robots.names().empty() && std::ranges::none_of(robots.names(), fits_it)) return false;
   return !robots.has_hundredths() ||
          stable_hash(robot, stable_hash("percent")) % kHundredthsOfAll < robots.hundredths();
 }

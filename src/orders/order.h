@@ -31,12 +31,16 @@ Result<> check(const wire::Signature& signature);
 // All but its id.
 Result<> check(const wire::Order& order);
 
+bool fits(const std::string& pattern, const std::string& robot);
 // Whether it is for that robot, leaving any area aside. A site has only its own orders.
 bool selects(const wire::Order& order, const std::string& robot);
 inline bool has_area(const wire::Order& order) { return !order.robots().area().empty(); }
 // An order of a later release, which this one cannot obey, is a hold.
 inline bool holds(const wire::Order& order) {
   return order.kind() == wire::Order::HOLD || !wire::Order::Kind_IsValid(order.kind());
+}
+inline bool restrains(const wire::Order& order) {
+  return holds(order) || order.kind() == wire::Order::LIMIT;
 }
 
 // "hold", "limit", "model" or "clear".

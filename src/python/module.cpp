@@ -181,7 +181,12 @@ void bind_robot(py::module_& module) {
       .def("set_model", forward(&Robot::set_model), "version"_a, "fallback"_a = "")
       .def("set_local_stop", forward(&Robot::set_local_stop), "stop"_a)
       .def("set_hold", forward(&Robot::set_hold), "hold"_a)
-      .def("restraints", forward(&Robot::restraints))
+      .def("restraints",
+           [](RunningRobot& self) {
+             py::list all;
+             for (const std::string& words : self.robot().restraints()) all.append(text(words));
+             return all;
+           })
       .def("set_speed_limit", forward(&Robot::set_speed_limit), "m_s"_a)
       .def("clear_fault", forward(&Robot::clear_fault))
       .def("state", forward(&Robot::state))

@@ -59,8 +59,10 @@ void bind_operator(py::module_& module) {
       PyErr_NewException("leash.OrderError", PyExc_RuntimeError, nullptr));
   module.attr("OrderError").attr("result") = py::none();
   py::class_<Operator> type(module, "Operator");
-  type.def(py::init<std::filesystem::path, std::vector<std::string>>(), "key"_a,
-           "relays"_a = py::tuple());
+  type.def(py::init([](const std::filesystem::path& key, std::vector<std::string> relays) {
+             return Operator{std::filesystem::current_path() / key, std::move(relays)};
+           }),
+           "key"_a, "relays"_a = py::tuple());
   bind_verb(type, "hold", std::mem_fn(&Operator::hold));
   bind_verb(type, "clear", std::mem_fn(&Operator::clear));
   bind_verb<double>(
@@ -85,6 +87,12 @@ void bind_operator(py::module_& module) {
             [&] { return self.lift(id, {.why = why, .force = force, .timeout_s = timeout}); });
       },
       "id"_a, py::kw_only(), "why"_a = "", "force"_a = false, "timeout"_a = Manner().timeout_s);
+  type.def(
+      "repeat",
+      [](const Operator& self, const std::string& id, bool wait, double timeout) {
+        return carry_out([&] { return self.repeat(id, {.wait = wait, .timeout_s = timeout}); });
+      },
+      "id"_a, py::kw_only(), "wait"_a = false, "timeout"_a = Manner().timeout_s);
   type.def(
       "list",
       [](const Operator& self, bool history, double timeout) {

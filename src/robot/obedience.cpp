@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "wire/stamp.h"
 
 namespace leash::robot {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 // position jitters on the edge would drive in fits.
 constexpr double kClearlyOutsideM = 0.2;
 constexpr int kMostIdsInMark = 16;
+constexpr Duration kClearanceLasts = 1s;
 
 // Each fault gets a new id, so an order that names this number can clear no later one.
 std::uint64_t fault_in(const orders::Set& set) {
@@ -46,6 +48,7 @@ void Obedience::on_news(Instant now, const wire::OrderNews& news, wire::Channel&
   wire::Envelope answer;
   *answer.mutable_order_news() = carrier_.take({}, news);
   if (carrier_.book({}).digest() != digest) select(now);
+  if (news.has_clearance()) take(now, news.clearance());
   fill(*answer.mutable_order_news()->mutable_mark());
   relay.send(answer);
 }
@@ -91,30 +94,57 @@ void Obedience::review(Instant now) {
   binding_ = std::vector(here.begin(), here.end());
   ++changes_;
   options_.restrain([this](orders::Set& set) { restrain(set); });
+  log(now, binding_);
 
-  log::Orders record;
   const wire::Order* model = nullptr;
   for (const wire::Order& order : binding_) {
+    if (order.kind() != wire::Order::MODEL) continue;
+    if (model == nullptr || order.rank() >= model->rank()) model = &order;
+  }
+  const auto pin = model ? std::optional(Pin{model->version(), model->fallback()}) : std::nullopt;
+  if (std::exchange(pin_, pin) != pin) on_pin_(now);
+}
+
+void Obedience::take(Instant now, const wire::Clearance& clearance) {
+  const Instant heard = wire::to_instant(clearance.heard_us());
+  if (heard > now || heard < now - kClearanceLasts) return;
+  const wire::Order& order = clearance.order();
+  if (orders::has_area(order) && !fix_) return;
+  if (fix_ && orders::metres_outside(order.robots(), fix_->position) > 0) {
+    declined_ = orders::id_of(order);
+    return;
+  }
+  bool cleared = false;
+  options_.restrain([&](orders::Set& set) {
+    cleared = clearance.fault() != 0 && fault_in(set) == clearance.fault();
+    for (const orders::Restraint& one : std::vector(set.all())) {
+      if (cleared && one.key.source == orders::Source::kBase) set.withdraw(one.key);
+    }
+    fault_ = fault_in(set);
+  });
+  if (!cleared) return;
+  std::vector with_it = binding_;
+  with_it.push_back(order);
+  log(now, with_it);
+  log(now, binding_);
+}
+
+void Obedience::log(Instant now, const std::vector<wire::Order>& orders) {
+  log::Orders record;
+  for (const wire::Order& order : orders) {
     log::Orders::Order& entry = *record.add_orders();
     entry.set_id(orders::id_text(order));
     entry.set_what(orders::describe_action(order));
     entry.set_by(order.given().by());
     entry.set_why(order.given().why());
-    if (order.kind() != wire::Order::MODEL) continue;
-    if (model == nullptr || order.rank() >= model->rank()) model = &order;
   }
   pilot_.note_orders(now, std::move(record));
-  const auto pin = model ? std::optional(Pin{model->version(), model->fallback()}) : std::nullopt;
-  if (std::exchange(pin_, pin) != pin) on_pin_(now);
 }
 
 void Obedience::restrain(orders::Set& set) {
   strictest_ = {};
   std::vector<orders::Key> standing;
-  bool clears = false;
   for (const wire::Order& order : binding_) {
-    clears |= order.kind() == wire::Order::CLEAR && (fix_ || !orders::has_area(order)) &&
-              std::ranges::count(order.faults(), fault_in(set)) > 0;
     if (const auto restraint = restraint_of(order)) {
       set.keep(standing.emplace_back(restraint->key), true, restraint->terms);
       strictest_.add(*restraint);
@@ -123,7 +153,7 @@ void Obedience::restrain(orders::Set& set) {
   for (const orders::Restraint& one : std::vector(set.all())) {
     const bool ended =
         one.key.source == orders::Source::kOperator && std::ranges::count(standing, one.key) == 0;
-    if (ended || (clears && one.key.source == orders::Source::kBase)) set.withdraw(one.key);
+    if (ended) set.withdraw(one.key);
   }
   fault_ = fault_in(set);
 }
@@ -143,6 +173,7 @@ void Obedience::fill(wire::OrderMark& mark) const {
   mark.set_held(strictest_.held);
   mark.set_slowing(is_slowing());
   mark.set_fault(fault_);
+  if (fault_ != 0) mark.set_outside_of(static_cast<std::uint64_t>(declined_));
   if (selected_.empty()) return;
   wire::OrderMark::Binding& named = *mark.mutable_binding();
   for (const bool areas : {true, false}) {

@@ -44,6 +44,8 @@ class Obedience {
  private:
   void select(Instant now);
   void review(Instant now);
+  void take(Instant now, const wire::Clearance& clearance);
+  void log(Instant now, const std::vector<wire::Order>& orders);
   void restrain(orders::Set& set);
   [[nodiscard]] bool is_slowing() const;
 
@@ -58,6 +60,7 @@ class Obedience {
   orders::Strictest strictest_;
   std::optional<Pin> pin_;
   std::uint64_t fault_ = 0;
+  orders::Id declined_{};  // The last clear that was for another place.
   guard::Report last_tick_;
   std::uint64_t changes_ = 0;  // Of `binding_`.
   std::tuple<std::uint64_t, bool, std::uint64_t> told_;

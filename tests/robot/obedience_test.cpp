@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "rig/piloted.h"
+#include "wire/stamp.h"
 
 namespace leash::robot {
 namespace {
@@ -61,6 +62,29 @@ TEST_F(Obeying, AMarkStaysSmallUnderManyAreas) {
   for (std::uint32_t number = 1; number < 50; ++number) hold_area(number);
   EXPECT_TRUE(mark().binding().more_areas());
   EXPECT_LT(mark().ByteSizeLong(), 200);
+}
+
+TEST_F(Obeying, AClearanceMustBeFreshAndForThisFaultAndThisPlace) {
+  set_.impose({orders::Source::kBase});
+  obedience_.on_report({}, true);
+  const auto clears = [&](Duration age, std::uint64_t fault) {
+    wire::OrderNews news;
+    wire::Clearance& clearance = *news.mutable_clearance();
+    clearance.set_fault(fault);
+    clearance.set_heard_us(wire::to_wire(board.now() - age));
+    for (const float at : {0.F, -9.F, 9.F, 0.F, 0.F, 9.F}) {
+      clearance.mutable_order()->mutable_robots()->add_area(at);
+    }
+    obedience_.on_news(board.now(), news, relay_);
+    return set_.all().empty();
+  };
+  const std::uint64_t fault = mark().fault();
+  EXPECT_FALSE(clears(0s, fault));
+  obedience_.on_fix(board.now(), Fix{{-0.1, 0}});
+  EXPECT_FALSE(clears(0s, fault));
+  obedience_.on_fix(board.now(), Fix{{1, 0}});
+  EXPECT_FALSE(clears(1100ms, fault) || clears(-1s, fault) || clears(0s, fault + 2));
+  EXPECT_TRUE(clears(900ms, fault));
 }
 
 TEST(Whereabouts, GrowByWhatWasCommandedSinceThePositionUntilThatIsTooOld) {

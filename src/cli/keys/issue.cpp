@@ -132,6 +132,7 @@ std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys, std::string_v
 // of it only once it does. But it learns of new names first, so that each key can be revoked.
 Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   const std::set names(arguments.names.begin(), arguments.names.end());
+  if (fs::is_directory(arguments.keyring)) io::introduce_sites(keyrings);
   Keyrings planned = keyrings;
   for (auto& [file, keyring] : planned) {
     const io::IssuedNames issued = TRY(issued_names(file, keyring));

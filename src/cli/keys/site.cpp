@@ -37,6 +37,26 @@ void list_one(const io::Keyring& keyring) {
   fmt::print(stderr, "The keyring's digest is {}.\n", io::digest(keyring));
 }
 
+// Its folder is no region while that has other files, or keyrings that name no site yet.
+Result<> introduce_to_region(const fs::path& master) {
+  const auto read = [](const fs::path& file) {
+    return config::Document::load(file).and_then(io::parse_keyring);
+  };
+  const Result<Keyrings> before = io::read_keyrings(fs::absolute(master).parent_path(), read);
+  if (!before) return {};
+  Keyrings region = *before;
+  io::introduce_sites(region);
+  for (std::size_t i = 0; i < region.size(); ++i) {
+    const auto& [file, keyring] = region[i];
+    if (keyring.region == (*before)[i].keyring.region) continue;
+    TRY(store(file, keyring));
+    if (file.filename() == master.filename()) continue;
+    fmt::print("Install {} at its site too, since it lists the region's sites.\n",
+               file.filename().string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
@@ -54,11 +74,12 @@ Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
   site.reserved_slots = arguments.reserved_slots.value_or(site.reserved_slots);
   site.max_slots = arguments.max_slots.value_or(site.max_slots);
   TRY(io::check_site(site));
-  return save(arguments.keyring, keyring,
-              describe(site) +
-                  "\nShared servers and operators learn of this from their keys, so "
-                  "issue and install those anew.\nFor `leash status` to show it, install this "
-                  "keyring at its site.");
+  TRY(save(arguments.keyring, keyring,
+           describe(site) +
+               "\nShared servers and operators learn of this from their keys, so "
+               "issue and install those anew.\nFor `leash status` to show it, install this "
+               "keyring at its site."));
+  return introduce_to_region(arguments.keyring);
 }
 
 Result<> list(const Arguments& /*arguments*/, const Keyrings& keyrings) {

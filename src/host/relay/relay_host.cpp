@@ -28,6 +28,7 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
       site_(keyring.site),
       secret_ids_(io::secret_ids(keyring)),
       orders_(orders_file) {
+  node_.set_region(keyring.region);
   load_timer_.set(now() + kLoadPeriod);
 }
 
@@ -36,6 +37,7 @@ void RelayHost::set_keyring(io::Keyring keyring) {
   node_.reseal_orders();
   keyring_digest_ = io::digest(keyring);
   site_ = keyring.site;
+  node_.set_region(keyring.region);
   secret_ids_ = io::secret_ids(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
 }

@@ -80,6 +80,10 @@ std::map<std::string, std::vector<std::string>> foreign_orders(const Overview& f
   return robots;
 }
 
+bool knows_its_orders(const SiteSums& site) {
+  return !std::ranges::all_of(site.fleet->states.relays(), &RelayState::catching_up);
+}
+
 }  // namespace
 
 void add_orders(const relay::OrdersView& orders, RelayState& state) {
@@ -125,10 +129,15 @@ Json orders_json(const Region& region) {
   }
   for (Json& order : all) {
     const std::set<std::string> sites = order["in_force_at"];
-    if (sites.size() == region.sites().size() || !order["site"].get<std::string>().empty())
-      continue;
-    order["whom"] =
-        fmt::format("{}, but ONLY at {}", order["whom"].get<std::string>(), fmt::join(sites, ", "));
+    if (!order["site"].get<std::string>().empty()) continue;
+    std::set<std::string> lacking, unknown;
+    for (const SiteSums& site : region.sites()) {
+      if (!sites.contains(site.name))
+        (knows_its_orders(site) ? lacking : unknown).insert(site.name);
+    }
+    auto& whom = order["whom"].get_ref<std::string&>();
+    if (!lacking.empty()) whom += fmt::format(", but NOT at {}", fmt::join(lacking, ", "));
+    if (!unknown.empty()) whom += fmt::format(" (not known at {})", fmt::join(unknown, ", "));
   }
   return all;
 }
@@ -190,6 +199,35 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
                      as_text(id), counted(robots.size(), "robot"), first_of(robots))});
   }
   return findings;
+}
+
+void compare_orders(std::vector<SiteSums>& sites) {
+  struct Spread {
+    std::string action;
+    std::set<std::string> sites;
+  };
+  std::map<std::string, Spread> regional;
+  for (const SiteSums& site : sites) {
+    for (const RelayState& relay : site.fleet->states.relays()) {
+      for (const wire::Order& order : relay.orders()) {
+        if (!order.regional()) continue;
+        Spread& spread = regional[orders::id_text(order)];
+        spread.action = as_text(orders::describe_action(order));
+        spread.sites.insert(site.name);
+      }
+    }
+  }
+  for (SiteSums& site : std::views::filter(sites, knows_its_orders)) {
+    for (const auto& [id, spread] : regional) {
+      if (spread.sites.contains(site.name)) continue;
+      site.findings.insert(
+          site.findings.begin(),
+          {Level::kFault, "orders_differ",
+           fmt::format("Order {0} ({1}) is for the whole region, and is in force at {2}, but not "
+                       "here. Run `leash order repeat {0}`, or `leash order lift {0}`.",
+                       id, spread.action, first_of({spread.sites.begin(), spread.sites.end()}))});
+    }
+  }
 }
 
 }  // namespace leash::ops

@@ -11,5 +11,7 @@ Json orders_json(const Overview& fleet);
 Json orders_json(const Region& region);
 std::string orders_text(const Json& orders);
 std::vector<Finding> judge_orders(const Overview& fleet);
+// Gives a fault to each site that lacks an order for the whole region.
+void compare_orders(std::vector<SiteSums>& sites);
 
 }  // namespace leash::ops

@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "io/net/address.h"
 #include "keys/keys.h"
+#include "ops/fleet/orders.h"
 
 namespace leash::ops {
 namespace {
@@ -164,6 +165,7 @@ void Region::update(Instant now, double unix_s, Polls round) {
     sites_.push_back(sums_of(name, monitors_[name]));
   }
   name_cut_lines(sites_);
+  compare_orders(sites_);
   std::ranges::stable_sort(sites_, std::greater(), [](const SiteSums& site) {
     return std::pair(site.findings.front().level, -site.fleet->figures.fresh_share.value_or(1));
   });

@@ -246,4 +246,6 @@ class Operator:
         """Clears the faults that the robots' bases have now. It always waits."""
     def lift(self, id: str, *, why: str = "", force: bool = False,
              timeout: float = 10) -> _Order: ...
+    def repeat(self, id: str, *, wait: bool = False, timeout: float = 10) -> _Order:
+        """Takes an order to each site that lacks it."""
     def list(self, *, history: bool = False, timeout: float = 10) -> _Orders: ...

@@ -12,6 +12,7 @@ using Answering = wire::OrderReport::Robot;
 constexpr Duration kRepeatsFor = 1s;
 constexpr Duration kCountPeriod = 1s;
 constexpr Duration kTimeToObey = 2s;
+constexpr Duration kWordOfFaultLasts = 1s;
 constexpr Duration kMissedFor = 10min;
 // A plan that left just before a hold has begun to drive by then, or never will.
 constexpr Duration kLastPlanStarts = 500ms;
@@ -26,6 +27,17 @@ bool is_elsewhere(const RobotOrders& robot, const wire::Order& order, Answering:
 // Of an order that it has. A robot of 0.4.0 knows none, and one of 0.5.0 may not know where it is.
 bool can_obey(const RobotOrders& robot, bool has_area) {
   return robot.speaks && (robot.binding || !has_area);
+}
+
+// It obeys if its base has no fault.
+Answering::State state_under_clear(Instant now, const RobotLink& robot) {
+  const RobotOrders& own = robot.orders;
+  if (now - robot.heard() > kWordOfFaultLasts || !(own.speaks || robot.attached())) {
+    return Answering::UNHEARD;
+  }
+  const bool may_have_fault = own.speaks ? own.fault != 0 : robot.last().motion() == wire::HALTED;
+  if (!may_have_fault) return Answering::OBEYS;
+  return own.outside_of ? Answering::SLOWING : Answering::TOO_OLD;
 }
 
 }  // namespace
@@ -49,6 +61,8 @@ void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark
     robot.orders.says_held = mark.held();
     robot.orders.slowing = mark.slowing();
     robot.orders.fault = mark.fault();
+    robot.orders.outside_of.reset();
+    if (mark.has_outside_of()) robot.orders.outside_of = orders::Id{mark.outside_of()};
     robot.orders.binding = mark.has_binding() ? std::optional(mark.binding()) : std::nullopt;
   }
   replica_.serve(now, robot.orders, robot.channel);
@@ -130,14 +144,22 @@ Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& or
   const RobotOrders& own = robot.orders;
   if (own.speaks && own.has < arrival.version) return Answering::UNHEARD;
   if (can_obey(own, orders::has_area(order))) {
-    const bool restrains = orders::holds(order) || order.kind() == wire::Order::LIMIT;
-    const bool uncleared = order.kind() == wire::Order::CLEAR && own.fault != 0;
-    return (restrains && own.slowing) || uncleared ? Answering::SLOWING : Answering::OBEYS;
+    return orders::restrains(order) && own.slowing ? Answering::SLOWING : Answering::OBEYS;
   }
   if (!orders::holds(order)) return Answering::TOO_OLD;
   if (!robot.attached() || robot.heard() - kLastPlanStarts < arrival.at) return Answering::UNHEARD;
   const wire::Motion motion = robot.last().motion();
   return motion == wire::DRIVING || motion == wire::BRAKING ? Answering::SLOWING : Answering::OBEYS;
+}
+
+void Marshal::pass_on(wire::Clearance clearance, const wire::Order& order) {
+  RobotLink* robot = fleet_.find(clearance.robot());
+  if (robot == nullptr) return;
+  *clearance.mutable_order() = order;
+  clearance.mutable_order()->mutable_robots()->clear_names();  // They may be many.
+  wire::Envelope message;
+  *message.mutable_order_news()->mutable_clearance() = std::move(clearance);
+  robot->channel.send(message);
 }
 
 void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const {
@@ -151,9 +173,15 @@ void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport
   for (const RobotLink& robot : fleet_.robots()) {
     if (robot.last().has_sign_off()) continue;
     Answering& entry = add(robot.name, robot.heard());
-    entry.set_state(state_of(robot, order));
     entry.set_fault(robot.orders.fault);
-    entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
+    if (order.kind() == wire::Order::CLEAR) {
+      entry.set_state(state_under_clear(now, robot));
+      entry.set_elsewhere(order.has_id() && robot.orders.outside_of == orders::id_of(order));
+      entry.set_heard_us(robot.last().sent_us());
+    } else {
+      entry.set_state(state_of(robot, order));
+      entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
+    }
   }
   for (const SignedOff& gone : fleet_.signed_off()) {
     add(gone.robot.name, gone.robot.heard).set_elsewhere(true);

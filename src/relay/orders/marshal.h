@@ -28,6 +28,7 @@ class Marshal {
   // Of the robots that this relay steers.
   [[nodiscard]] bool holds_most() const;
 
+  void pass_on(wire::Clearance clearance, const wire::Order& order);
   // Adds the robots that the order is for. It need not have been given.
   void call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const;
   void describe(Instant now, View& view) const;

@@ -28,6 +28,7 @@ struct RobotOrders : OrderParty {
   bool says_held = false;
   bool slowing = false;
   std::uint64_t fault = 0;
+  std::optional<orders::Id> outside_of;  // These two are as in its mark.
   std::optional<wire::OrderMark::Binding> binding;
   // What the book of version `reviewed` has for this robot.
   BookVersion reviewed = 0;

@@ -48,7 +48,8 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   wire::OrderReport& report = *answer.mutable_order_report();
   report.set_number(request.number());
   if (request.audience() != 0) *report.mutable_id() = reserve(caller, request.audience());
-  const Result<> applied = apply(now, caller, request);
+  const Result<> applied =
+      apply(now, caller, request).and_then([&] { return pass_on_clearances(request); });
   if (!applied) report.set_refusal(applied.error().message);
   parts_.marshal.follow(now);
 
@@ -72,6 +73,7 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
     }
   }
   if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
+  report.mutable_region()->Add(region_.begin(), region_.end());
   caller.channel.send(answer);
   return true;
 }
@@ -106,7 +108,17 @@ wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
   return own->id;
 }
 
+Result<> OperatorHandler::pass_on_clearances(const wire::OrderRequest& request) {
+  if (request.clearances().empty()) return {};
+  if (!request.has_lift()) return fail("a clear needs its entry for the history");
+  for (const wire::Clearance& clearance : request.clearances()) {
+    parts_.marshal.pass_on(clearance, request.lift().order());
+  }
+  return {};
+}
+
 Result<> OperatorHandler::check_order(const wire::Order& order) const {
+  if (order.kind() == wire::Order::CLEAR) return fail("upgrade `leash order` to clear a fault");
   TRY(orders::check(order));
   const orders::Book book = parts_.replica.book_with_aside();
   if (book.find(orders::id_of(order)) != nullptr) return {};

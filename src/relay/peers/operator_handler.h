@@ -18,6 +18,7 @@ class OperatorHandler {
   // False if it is no message of an operator.
   bool on_message(Instant now, LinkId link, const wire::Envelope& message);
   void sweep(Instant now);
+  void set_region(std::vector<std::string> sites) { region_ = std::move(sites); }
 
  private:
   // An id that is kept for one link's next order.
@@ -35,6 +36,7 @@ class OperatorHandler {
     BookVersion version = 0;  // One that has that change.
   };
 
+  Result<> pass_on_clearances(const wire::OrderRequest& request);
   wire::OrderId reserve(Caller& caller, std::uint64_t audience);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
   [[nodiscard]] Result<> check_order(const wire::Order& order) const;
@@ -44,6 +46,7 @@ class OperatorHandler {
   Parts& parts_;
   wire::Network& network_;
   Random random_;
+  std::vector<std::string> region_;
   std::map<LinkId, Caller> callers_;
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
   // Their callers took another relay's. Each would otherwise leave a gap in its series for good.

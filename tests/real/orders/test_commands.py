@@ -1,5 +1,6 @@
 """Each verb of `leash order`, and each way to choose robots."""
 import json
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
@@ -132,13 +133,43 @@ def test_an_operator_clears_a_bases_fault_and_no_later_one(site):
     assert [order["verb"] for order in desk("list", "--history")] == ["clear", "clear"]
 
 
+def test_a_clear_names_a_silent_robot_and_ends_with_its_command(site):
+    desk = Desk(site)
+    serve(site)
+    robot = site.robot(setup=RUNAWAY).drives()
+    desk("lift", desk.give("limit", 0.9, "--all", "--wait"))
+    robot.do("extra = 1.0")
+    assert wait_for(lambda: "ran faster" in site.status().stdout, 20)
+    robot.do("extra = 0.0")
+    robot.process.send_signal(signal.SIGSTOP)
+    missed = desk("clear", "--all", "--why", "checked", "--timeout", 2, exit=4)
+    robot.process.send_signal(signal.SIGCONT)
+    assert [one["robot"] for one in missed["not_obeying"]] == ["robot-1"]
+    desk.give("limit", 0.9, "--all", "--wait")  # So the robot has read all that came before.
+    assert any("base's fault" in words for words in robot.do("robot.restraints()"))
+    assert desk.run("clear", "--area=500,500,510,510", "--why", "far").returncode == 2
+    assert desk("clear", "--area=-9,-9,99,9", "--why", "near")["obeying"] == ["robot-1"]
+    robot.drives()
+
+
+def test_each_pattern_fits_a_robot_or_is_named(site):
+    desk = Desk(site)
+    serve(site)
+    robot = site.robot().drives()
+    given = desk("hold", "--robots", "robot-[1,2],robto-3", "--why", "\udcd6l", "--wait", exit=4)
+    assert (given["robots"], given["obeying"]) == (["robot-[1,2]", "robto-3"], ["robot-1"])
+    assert given["problems"] == ['"robto-3" fits none of the robots that the relays hear now']
+    assert "\ufffdl" in robot.do("robot.restraints()")[0]  # That reason was Latin-1.
+
+
 def test_python_gives_the_same_orders(site):
     desk = Desk(site)
     serve(site)
     robot = site.robot().drives()
     script = f"""
-import json, leash
+import json, leash, os
 room = leash.Operator("night-shift.key", {site.dialled})
+os.chdir("/")
 slow = room.limit(0.2, why="wet", percent=100, area=[-9, -9, 99, -9, 99, 99, -9, 99])
 held = room.hold(why="drill", robots=["robot-*"], wait=True)
 room.lift(slow["id"], why="dry")
@@ -147,6 +178,7 @@ for wrong in dict(), dict(robots=[]), dict(all=True, percent=5):
         room.hold(why="wrong", **wrong)
     except ValueError:
         pass
+os.chdir("{site.folder}")
 try:
     leash.Operator("night-shift.key", ["127.0.0.1:{site.servers[0].http.split(":")[1]}"]).hold(
         why="nobody listens", all=True, timeout=0.3)
@@ -179,6 +211,8 @@ def test_one_key_gives_many_orders_at_once(make_site):
     (["hold", "--area", "1,2,3"], "an area is"),
     (["hold", "--area", "1,2,1,5"], "one line"),
     (["hold", "--area", "500000,5400000,500009,5400009"], "within 100 km"),
+    (["hold", "--area", "0,0,9,2", "--area", "0,5,9,7"], "--area"),
+    (["hold", "--area", "0,0,9,0,0,2,9,2"], "edges cross"),
     (["hold", "--site", "north"], "for no site"),
     (["limit", "0", "--all"], "give a hold"),
     (["limit", "inf", "--all"], "a speed above 0"),
