@@ -53,7 +53,7 @@ def test_a_limit_slows_only_the_robots_that_it_names(site):
     desk = Desk(site)
     serve(site)
     named, other = site.robot().drives(), site.robot().drives()
-    order = desk.give("limit", 0.2, "--robots", "nobody,r*-[1]", "--wait")
+    order = desk.give("limit", 0.2, "--robots", "nobody,r*-[1]", "--wait", exit=4)
     since = now()
     named.do("robot.set_speed_limit(0.3), robot.set_speed_limit(math.inf)")
     named.drives()
