@@ -33,7 +33,7 @@ Exit print_reply(const Reply& reply, bool json) {
 template <typename Given, typename Value>
 CLI::Option* add_narrowing(
     CLI::App& verb, const std::string& name, std::optional<Value>& value, const std::string& help,
-    std::type_identity_t<std::function<Value(const Given&)>> read = std::identity()) {
+    const std::type_identity_t<std::function<Value(const Given&)>>& read = std::identity()) {
   return verb
       .add_option_function<Given>(
           name, [&value, read](const Given& given) { value = read(given); }, help)

@@ -67,11 +67,17 @@ class Call {
   }
 
   Round lift(const wire::Order& order) {
-    wire::History::Entry entry;
-    *entry.mutable_order() = order;
-    *entry.mutable_lifted() = sign();
     const std::string& site = order.robots().site();
-    return run({.lift = entry, .site = seeds_.contains(site) && !manner_.force ? site : ""});
+    return run(
+        {.lift = lift_of(order), .site = seeds_.contains(site) && !manner_.force ? site : ""});
+  }
+
+  Round lift_only_at(const std::string& site, const wire::Order& order) {
+    std::set<std::string> skips;
+    for (const auto& [other, relays] : seeds_) {
+      if (other != site) skips.insert(other);
+    }
+    return run({.lift = lift_of(order), .skips = skips});
   }
 
   // To the sites that are known to lack it, if there are any. A relay takes only what the caller
@@ -92,6 +98,13 @@ class Call {
   }
 
  private:
+  [[nodiscard]] wire::History::Entry lift_of(const wire::Order& order) const {
+    wire::History::Entry entry;
+    *entry.mutable_order() = order;
+    *entry.mutable_lifted() = sign();
+    return entry;
+  }
+
   [[nodiscard]] bool is_for_region(const std::string& site) const {
     return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
   }
@@ -165,6 +178,13 @@ std::map<orders::Id, wire::Order> in_force_anywhere(const Round& reading) {
   return all;
 }
 
+bool has_regions_orders(const Findings& site, const Round& reading) {
+  return reading.beyond_key.empty() && all_caught_up(reading) &&
+         std::ranges::all_of(in_force_anywhere(reading), [&](const auto& entry) {
+           return !entry.second.regional() || site.book.find(entry.first) != nullptr;
+         });
+}
+
 }  // namespace
 
 Result<Reply> Operator::hold(const Robots& robots, const Manner& manner) const {
@@ -213,7 +233,7 @@ Result<Reply> Operator::clear(const Robots& robots, const Manner& manner) const 
   order = TRY(call->complete(order, robots));
   const Round round = call->give(order, true);
   const auto is_sound = [](const Findings& site) { return site.robots.empty() && site.all_obey(); };
-  if (std::ranges::all_of(round.sites, is_sound)) {
+  if (round.beyond_key.empty() && std::ranges::all_of(round.sites, is_sound)) {
     return fail("of those robots, none that the relays hear has a fault of its base");
   }
   return reply_to_change(round);
@@ -256,8 +276,10 @@ Result<Reply> Operator::repeat(const std::string& id, const Manner& manner) cons
 }
 
 Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) const {
-  if (TRY(io::read_key(key_file)).passes.empty()) {
-    return fail("{} is one site's key; issue one from the region's folder", key_file.string());
+  if (const io::NodeKey key = TRY(io::read_key(key_file));
+      key.passes.empty() || key.only_these_sites) {
+    return fail("{} is not for a whole region; issue it from the region's folder, with --all-sites",
+                key_file.string());
   }
   const auto call = TRY(Call::open(*this, manner));
   const Round reading = call->run({});
@@ -265,6 +287,13 @@ Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) con
   for (const auto& [id, order] : in_force_anywhere(reading)) {
     if (!order.regional() || !orders::restrains(order) || is_lifted_anywhere(reading, id)) continue;
     if (const auto copied = call->copy(order, reading)) replies.push_back(reply_to_change(*copied));
+  }
+  for (const Findings& site : reading.sites) {
+    for (const wire::Order& order : site.book.orders()) {
+      if (orders::is_joining_hold(order) && has_regions_orders(site, reading)) {
+        replies.push_back(reply_to_change(call->lift_only_at(site.site, order)));
+      }
+    }
   }
   replies.push_back({.problems = reply_to_list(reading).problems});
   return replies;

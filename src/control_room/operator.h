@@ -52,6 +52,7 @@ struct Operator {
   // Does so for each hold and limit that is for the whole region, with a Reply for each, and one
   // for the reading. Nothing that frees or steers a robot is copied unasked, since any one site
   // could have made it up.
+  // It also lifts the hold of a new site that has all of the region's orders.
   [[nodiscard]] Result<std::vector<Reply>> repeat_restraints(const Manner& manner) const;
   [[nodiscard]] Result<Reply> list(bool history, const Manner& manner) const;
 };

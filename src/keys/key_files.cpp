@@ -15,6 +15,7 @@
 namespace leash::io {
 namespace {
 
+constexpr std::string_view kJoinedEntry = "region-site:(joined)";
 namespace fs = std::filesystem;
 
 constexpr std::string_view kCutShort =
@@ -157,7 +158,9 @@ Result<Keyring> parse_keyring(config::Document document) {
         "sites", Sharing::kThisSite, {{"some", Sharing::kSomeSites}, {"all", Sharing::kAllSites}});
     const Keyring::Node node{identity.role,       identity.weight, secret_id,
                              identity.generation, revoked,         sharing};
-    if (identity.name.starts_with(kRegionSitePrefix) && revoked == 0) {
+    if (identity.name == kJoinedEntry) {
+      keyring.joined = identity.generation;
+    } else if (identity.name.starts_with(kRegionSitePrefix) && revoked == 0) {
       keyring.region.push_back(identity.name.substr(kRegionSitePrefix.size()));
     } else if (!keyring.nodes.emplace(identity.name, node).second) {
       table.refuse("name", "this node is listed twice; keep the entry with the higher numbers");
@@ -222,6 +225,10 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   for (const std::string& site : keyring.region) {
     entries.insert({std::string(kRegionSitePrefix) + site,
                     {.secret_id = secret_id(keyring.secrets.back()), .issued = 1}});
+  }
+  if (keyring.joined > 0) {
+    entries[std::string(kJoinedEntry)] = {.secret_id = secret_id(keyring.secrets.back()),
+                                          .issued = keyring.joined};
   }
   for (const auto& [name, node] : entries) {
     text += fmt::format("  {{{}, secret_id = \"{:08x}\"{}, revoked = {}}},\n",

@@ -79,6 +79,8 @@ struct Keyring {
   wire::Site site;  // It has no name unless the cluster is a site of a region.
   // All sites of that region, so that an operator's key which lacks one is found out.
   std::vector<std::string> region;
+  // Above 0, it joined a region that had an operator. This is the series of its joining hold.
+  std::uint32_t joined = 0;
 };
 
 Secret random_secret();

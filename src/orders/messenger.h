@@ -104,7 +104,7 @@ class Messenger final : public wire::Node {
   [[nodiscard]] bool concerns(const std::string& site) const;
   // A robot or a relay may have moved there with the order that is to be lifted.
   [[nodiscard]] bool visits(const std::string& site) const {
-    return errand_.lift || concerns(site);
+    return errand_.lift ? !errand_.skips.contains(site) : concerns(site);
   }
   [[nodiscard]] bool lacks_id() const { return errand_.give && !errand_.give->has_id(); }
   void start_afresh(Instant now);

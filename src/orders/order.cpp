@@ -17,6 +17,7 @@ namespace leash::orders {
 namespace {
 
 constexpr std::uint32_t kHundredthsOfAll = 10'000;
+constexpr std::string_view kNewSite = "its keyring";  // No operator's name has a space.
 
 bool is_one_line(std::string_view text) {
   return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
@@ -96,6 +97,18 @@ bool selects(const wire::Order& order, const std::string& robot) {
   return !robots.has_hundredths() ||
          stable_hash(robot, stable_hash("percent")) % kHundredthsOfAll < robots.hundredths();
 }
+
+wire::Order joining_hold(const std::string& site, std::uint32_t series) {
+  wire::Order order;
+  order.mutable_id()->set_series(series);
+  order.mutable_robots()->set_site(site);
+  order.mutable_given()->set_by(std::string(kNewSite));
+  order.mutable_given()->set_why(
+      "this site is new; repeat the region's orders, and then lift this");
+  return order;
+}
+
+bool is_joining_hold(const wire::Order& order) { return order.given().by() == kNewSite; }
 
 std::string_view verb_of(const wire::Order& order) {
   if (holds(order)) return "hold";

@@ -43,6 +43,10 @@ inline bool restrains(const wire::Order& order) {
   return holds(order) || order.kind() == wire::Order::LIMIT;
 }
 
+// A site that joins a region gives itself this hold, since it may lack the region's orders.
+wire::Order joining_hold(const std::string& site, std::uint32_t series);
+bool is_joining_hold(const wire::Order& order);
+
 // "hold", "limit", "model" or "clear".
 std::string_view verb_of(const wire::Order& order);
 // Such as "limit 0.3 m/s".

@@ -37,12 +37,30 @@ void list_one(const io::Keyring& keyring) {
   fmt::print(stderr, "The keyring's digest is {}.\n", io::digest(keyring));
 }
 
+Result<io::Keyring> parse_file(const fs::path& file) {
+  return config::Document::load(file).and_then(io::parse_keyring);
+}
+
+// Then the region may have orders that this site lacks.
+bool is_beside_an_operator(const fs::path& master) {
+  for (const auto& entry : fs::directory_iterator(fs::absolute(master).parent_path())) {
+    if (entry.path().extension() != ".toml") continue;
+    const Result<io::Keyring> other = parse_file(entry.path());
+    if (!other) continue;
+    for (const auto& [name, node] : other->nodes) {
+      if (node.role == wire::Role::kOperator && node.sharing == io::Sharing::kAllSites) return true;
+    }
+  }
+  return false;
+}
+
 // Its folder is no region while that has other files, or keyrings that name no site yet.
+Result<Keyrings> region_around(const fs::path& master) {
+  return io::read_keyrings(fs::absolute(master).parent_path(), parse_file);
+}
+
 Result<> introduce_to_region(const fs::path& master) {
-  const auto read = [](const fs::path& file) {
-    return config::Document::load(file).and_then(io::parse_keyring);
-  };
-  const Result<Keyrings> before = io::read_keyrings(fs::absolute(master).parent_path(), read);
+  const Result<Keyrings> before = region_around(master);
   if (!before) return {};
   Keyrings region = *before;
   io::introduce_sites(region);
@@ -65,6 +83,12 @@ Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
     return fail(
         "a new site needs --relay HOST:PORT, and --planned-slots: the slots of shared "
         "servers that it needs at its peak");
+  }
+  if (site.name.empty() && is_beside_an_operator(arguments.keyring)) {
+    keyring.joined = io::secret_id(io::random_secret()) | 1;
+    fmt::print(
+        "The site will hold its robots until it has the region's orders. `leash order list` shows "
+        "that hold.\n");
   }
   if (site.name.empty()) site.name = arguments.keyring.stem();
   site.name = arguments.site_name.value_or(site.name);

@@ -4,6 +4,7 @@
 
 #include "host/entropy.h"
 #include "host/relay/relay_config.h"
+#include "orders/order.h"
 
 namespace leash::host {
 
@@ -28,7 +29,7 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
       site_(keyring.site),
       secret_ids_(io::secret_ids(keyring)),
       orders_(orders_file) {
-  node_.set_region(keyring.region);
+  join_region(keyring);
   load_timer_.set(now() + kLoadPeriod);
 }
 
@@ -37,9 +38,15 @@ void RelayHost::set_keyring(io::Keyring keyring) {
   node_.reseal_orders();
   keyring_digest_ = io::digest(keyring);
   site_ = keyring.site;
-  node_.set_region(keyring.region);
+  join_region(keyring);
   secret_ids_ = io::secret_ids(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
+}
+
+void RelayHost::join_region(const io::Keyring& keyring) {
+  node_.set_region(keyring.region);
+  if (keyring.joined > 0)
+    node_.give(now(), orders::joining_hold(keyring.site.name, keyring.joined));
 }
 
 std::future<RelayHost::Snapshot> RelayHost::snapshot() {

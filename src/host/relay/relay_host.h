@@ -43,6 +43,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
 
  private:
   void report_load();
+  void join_region(const io::Keyring& keyring);
   void save_orders(const wire::Kept& kept, std::uint64_t digest);
 
   const std::string name_;

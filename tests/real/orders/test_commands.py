@@ -141,6 +141,7 @@ def test_a_clear_names_a_silent_robot_and_ends_with_its_command(site):
     robot.do("extra = 1.0")
     assert wait_for(lambda: "ran faster" in site.status().stdout, 20)
     robot.do("extra = 0.0")
+    assert wait_for(lambda: robot.do("v") == 0, 5)
     robot.process.send_signal(signal.SIGSTOP)
     missed = desk("clear", "--all", "--why", "checked", "--timeout", 2, exit=4)
     robot.process.send_signal(signal.SIGCONT)

@@ -418,7 +418,8 @@ def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there
     region.add("york")
     region.install("leeds")
     region.pool(2)
-    leeds, york = (site.robot().drives() for site in region.sites.values())
+    leeds, york = (site.robot() for site in region.sites.values())
+    leeds.drives()
 
     def order(*words, exit=0):
         done = region.hub.leash("order", *words, "--key", "desk.key", "--json")
@@ -440,7 +441,8 @@ def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there
     assert obeys(york, limit) and not obeys(york, hold)
     region.hub.spawn("watcher", LEASH, "watch", region.sites["leeds"].addresses[0],
                      "--listen", f"127.0.0.1:{free_port()}", "--key", "watcher.key")
-    assert wait_for(lambda: obeys(york, hold), 20)
+    assert wait_for(lambda: obeys(york, hold) and len(order("list")) == 2, 20)
+    assert york.metres() == 0
     assert [(one["by"], one["in_force_at"]) for one in order("list")] == [
         ("desk", ["leeds", "york"])] * 2
 
