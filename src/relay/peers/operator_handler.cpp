@@ -111,6 +111,7 @@ wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
 Result<> OperatorHandler::pass_on_clearances(const wire::OrderRequest& request) {
   if (request.clearances().empty()) return {};
   if (!request.has_lift()) return fail("a clear needs its entry for the history");
+  TRY(check_may_free_robots());
   for (const wire::Clearance& clearance : request.clearances()) {
     parts_.marshal.pass_on(clearance, request.lift().order());
   }
@@ -152,8 +153,7 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
       unused_.push_back(*own);
     }
     TRY(check_order(request.give()));
-    if (!orders::holds(request.give()) && request.give().kind() != wire::Order::LIMIT)
-      TRY(check_may_free_robots());
+    if (!orders::restrains(request.give())) TRY(check_may_free_robots());
     if (!parts_.replica.is_sure()) {
       parts_.replica.put_aside(request.give(), key);
       return {};
