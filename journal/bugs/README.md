@@ -424,6 +424,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
 | [A `cancelOrder` with a used id was dropped in silence](cancel-with-used-id-reads-finished.md) | fixed |
+| [A `clear` freed a faulty robot long after its command had ended](interrupted-clear-stays-in-force.md) | fixed |
 | [A bare handshake passed for catching up](handshake-passes-for-catching-up.md) | fixed |
 | [A base that subscribed again at once got full speed](restarted-base-gets-full-speed.md) | fixed |
 | [A cancel that carried the task's instruction was ignored](cancel-with-instruction-ignored.md) | fixed |
@@ -441,6 +442,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A forked child delays the news of a robot's death](forked-child-delays-last-will.md) | fixed |
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
+| [A hold for `leeds/robot-1` held nobody](name-with-site-holds-nobody.md) | fixed |
 | [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
 | [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
@@ -448,6 +450,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
+| [A lift missed a robot that had moved, or a site that was renamed](forced-lift-misses-moved-robot.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
 | [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
@@ -460,6 +463,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A position that was found again traversed a node, and the pick ran 1.6 m from it](correction-picks-far-from-node.md) | fixed |
 | [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
+| [A reason that was not UTF-8 made `restraints()` raise on every Python robot](latin-1-reason-breaks-restraints.md) | fixed |
 | [A refusal said that the other tasks went on, though all were dropped](refusal-says-tasks-go-on-but-parks.md) | fixed |
 | [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
 | [A relay that slept, or was cut off, steered through a confirmed hold](woken-relay-steers-through-hold.md) | fixed |
@@ -488,6 +492,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
 | [A robot's old copy vouched for a restored relay](stale-copy-vouches-for-stale-relay.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A site that did not answer was said to lack an order](unreached-site-said-to-lack-order.md) | fixed |
+| [A site that missed a region's hold, or joined later, drove on, and status was well](cut-off-site-never-gets-hold.md) | fixed |
 | [A site that went from two relays to one confirmed no more orders](last-relay-never-forgets-its-peer.md) | fixed |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -540,6 +546,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One waiver could forget a stop source for good](one-waiver-forgets-stop-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [Python's `Operator` lost its key when the program changed directory](operator-cannot-hold-after-chdir.md) | fixed |
 | [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
 | [Relays forgot each other until the first order](wait-passes-over-forgotten-relay.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
@@ -557,7 +564,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [With a restart in the outage, a repeater's older false lifted a later hold](outage-and-restart-lift-later-hold.md) | fixed |
 | [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
 | [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
+| [`--area` given twice made one crossed polygon](two-areas-become-one-polygon.md) | fixed |
+| [`--robots 'robot-[1,2]'` held neither robot](comma-in-brackets-splits-pattern.md) | fixed |
 | [`--wait` and status counted the wrong robots for an area](two-number-state-is-in-every-area.md) | fixed |
+| [`clear --area` freed a robot 700 m outside the area](clear-area-frees-robot-outside.md) | fixed |
+| [`clear` took a silent or old robot for a sound one, and could take three timeouts](clear-passes-over-silent-robot.md) | fixed |
+| [`hold --all --wait` exited with 0 while a site that was newer than the key drove](hold-all-skips-site-newer-than-key.md) | fixed |
 | [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
 | [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |
 
