@@ -33,7 +33,7 @@ class Base final : public host::MotorBase {
   void allow_until(Instant until);
   void set_odometry(Instant measured, Speeds speeds, bool at_rest);
   // As each message arrives, whatever it says. One thread at a time.
-  void hear_odometry() { odometry_.beat(clock_.now()); }
+  void hear_odometry(Instant sent = kNever) { odometry_.beat(std::min(sent, clock_.now())); }
   // DDS has found a node.
   void on_node();
   // Writes the commands that are waiting, and no more after them.

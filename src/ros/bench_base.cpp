@@ -48,15 +48,16 @@ Result<std::string> test_base(const BridgeConfig& config, int trials) {
   }
   if (keeper) return test(base, kKeeper);
 
-  dds.read(ros.odometry, kOdometry, QosLevel::kBestEffort, [&](const Odometry& read, Origin) {
-    base.hear_odometry();
-    const Speeds speeds{read.twist.twist.linear.x, read.twist.twist.angular.z};
-    if (const std::optional<Instant> measured = stamps.convert(stamp_of(read.header))) {
-      odometry.add(*measured, loop.clock().now() - *measured, speeds.linear_m_s,
-                   speeds.angular_rad_s);
-      base.set_odometry(*measured, speeds, stillness.add(*measured, speeds));
-    }
-  });
+  dds.read(ros.odometry, kOdometry, QosLevel::kBestEffort,
+           [&](const Odometry& read, Origin origin) {
+             base.hear_odometry(origin.alive_at(loop.clock().now()));
+             const Speeds speeds{read.twist.twist.linear.x, read.twist.twist.angular.z};
+             if (const std::optional<Instant> measured = stamps.convert(stamp_of(read.header))) {
+               odometry.add(*measured, loop.clock().now() - *measured, speeds.linear_m_s,
+                            speeds.angular_rad_s);
+               base.set_odometry(*measured, speeds, stillness.add(*measured, speeds));
+             }
+           });
   const TopicWriter commands = open_commands(dds, ros);
   base.set_writer(&commands);
   Result<std::string> lines = test(base, ros.stamp_timeout > 0ms ? kStamped : kTimeout);

@@ -155,8 +155,8 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
     dds.read(config_.ros.battery, kBatteryState, QosLevel::kBestEffort, take_battery);
   }
   if (config_.ros.odometry.empty()) return;
-  const auto take_odometry = [this](const Odometry& odometry, Origin) {
-    base_.hear_odometry();
+  const auto take_odometry = [this](const Odometry& odometry, Origin origin) {
+    base_.hear_odometry(origin.alive_at(loop_.clock().now()));
     BaseState state = state_of(odometry);
     if (config_.robot.pose_on_map && is_lost(odometry)) std::fill_n(state.begin(), 3, NAN);
     loop_.post(std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state));
@@ -173,7 +173,7 @@ void Bridge::subscribe_to_orders(Session& session) {
                           const Participant::OnPresence& on_presence = {}) {
     session.best_effort.read(topic, type, QosLevel::kBestEffort, on_message, on_presence);
     session.reliable.read(topic, type, QosLevel::kReliable, on_message, on_presence);
-    session.reliable.read(topic, type, QosLevel::kLatched, on_message, on_presence);
+    session.latched.read(topic, type, QosLevel::kLatched, on_message, on_presence);
   };
   const auto watch = [this](const std::string& topic) {
     return std::bind_front(&Orders::on_restrainer, &orders_, topic);
@@ -197,9 +197,13 @@ void Bridge::subscribe_to_orders(Session& session) {
   follow(settings.radio, kString, [this](const String& radio, Origin) {
     loop_.post([this, json = std::string(radio.data)] { dispatch_.on_radio(json); });
   });
-  follow(settings.model, kString, [this](const String& pin, Origin origin) {
-    loop_.post([this, origin, json = std::string(pin.data)] { dispatch_.on_model(origin, json); });
-  });
+  follow(
+      settings.model, kString,
+      [this](const String& pin, Origin origin) {
+        loop_.post(
+            [this, origin, json = std::string(pin.data)] { dispatch_.on_model(origin, json); });
+      },
+      watch(settings.model));
   follow(
       settings.instruction, kString,
       [this](const String& instruction, Origin origin) {

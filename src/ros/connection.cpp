@@ -12,7 +12,11 @@ constexpr Duration kWatchPeriod = 50ms;
 constexpr Duration kCheckPeriod = 1s;
 constexpr Duration kLeastStepBack = 10ms;
 constexpr Duration kTimeToBrake = 500ms;
-constexpr std::uint32_t kInstances = 4;  // Two for each of two sessions.
+constexpr std::uint32_t kInstances = 6;  // Three for each of two sessions.
+
+std::set<std::string> order_topics(const Settings& settings) {
+  return {settings.hold, settings.speed_limit, settings.instruction, settings.model};
+}
 
 }  // namespace
 
@@ -22,9 +26,10 @@ TopicWriter open_commands(Participant& dds, const Settings& settings) {
 }
 
 Session::Session(const io::Clock& clock, const Settings& settings,
-                 Participant::Options for_reliable, Participant::Options for_best_effort)
-    : reliable(clock, settings.reach(), std::move(for_reliable)),
-      best_effort(clock, settings.reach(), std::move(for_best_effort)),
+                 const std::function<Participant::Options(Instance)>& options_for)
+    : reliable(clock, settings.reach(), options_for(Instance::kReliable)),
+      best_effort(clock, settings.reach(), options_for(Instance::kBestEffort)),
+      latched(clock, settings.reach(), options_for(Instance::kLatched)),
       commands(open_commands(reliable, settings)),
       // All of a route may end at once.
       status(reliable.open_writer(
@@ -51,13 +56,13 @@ void Connection::start() {
   check();
 }
 
-Participant::Options Connection::options_for(bool best_effort) {
-  const std::uint32_t instance = 2 * turn_ + (best_effort ? 1 : 0);
+Participant::Options Connection::options_for(Session::Instance which) {
+  const std::uint32_t instance = kInstances / 2 * turn_ + static_cast<std::uint32_t>(which);
   const auto on_return = [this] {
     orders_.go_deaf();
     loop_.post([this] { start_again("a node is back after a long silence"); });
   };
-  std::set<std::string> restraints{settings_.hold, settings_.speed_limit, settings_.instruction};
+  std::set<std::string> restraints = order_topics(settings_);
   restraints.insert(settings_.stops.begin(), settings_.stops.end());
   return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
@@ -65,15 +70,18 @@ Participant::Options Connection::options_for(bool best_effort) {
           std::bind_front(&Orders::on_restraint, &orders_),
           std::bind_front(&Orders::on_known, &orders_),
           hooks_.on_node,
-          std::move(restraints)};
+          std::move(restraints),
+          std::bind_front(&Orders::on_count, &orders_),
+          which == Session::Instance::kBestEffort};
 }
 
 void Connection::open() {
   addresses_ = network_addresses();
   told_state_.clear();
   drops_ = {};
-  session_ =
-      std::make_unique<Session>(loop_.clock(), settings_, options_for(false), options_for(true));
+  looked_at_ = loop_.clock().now();
+  session_ = std::make_unique<Session>(loop_.clock(), settings_,
+                                       std::bind_front(&Connection::options_for, this));
   hooks_.on_open(*session_);
   orders_.listen();
 }
@@ -85,21 +93,37 @@ void Connection::watch() {
   wall_lead_ = std::max(wall_lead_, lead);
   if (session_ && lead < wall_lead_ - kLeastStepBack) {
     wall_lead_ = lead;
-    session_->reliable.nudge();
-    session_->best_effort.nudge();
+    for (const Participant* each : session_->all()) each->nudge();
   }
-  if (session_) watch_session(*session_);
+  if (session_) {
+    watch_session(*session_);
+    ask_for_counts(*session_);
+  }
   watch_timer_.set(clock.now() + kWatchPeriod);
 }
 
 void Connection::watch_session(const Session& session) {
+  const Instant since = std::exchange(looked_at_, loop_.clock().now());
   for (const bool reliable : {false, true}) {
-    const std::uint64_t drops = (reliable ? session.reliable : session.best_effort).drops();
-    if (std::exchange(drops_.at(reliable ? 1 : 0), drops) < drops) orders_.on_drops(reliable);
+    const std::uint64_t drops =
+        reliable ? session.reliable.drops() + session.latched.drops() : session.best_effort.drops();
+    if (std::exchange(drops_.at(reliable ? 1 : 0), drops) < drops) {
+      orders_.on_drops(since, reliable);
+    }
   }
   if (std::string state = orders_.state(); state != told_state_) {
     session.state.say(told_state_ = std::move(state));
   }
+}
+
+// Among the reliable readers, a new one would make Cyclone skip what is yet to be sent again.
+void Connection::ask_for_counts(Session& session) {
+  const Instant now = loop_.clock().now();
+  std::set<std::string> topics = orders_.topics_to_ask();
+  if (topics == asked_ && now < ask_again_at_) return;
+  asked_ = std::move(topics);
+  ask_again_at_ = now + kCheckPeriod;
+  session.best_effort.ask_for_counts(asked_);
 }
 
 void Connection::check() {
@@ -128,12 +152,9 @@ void Connection::restart() {
     hooks_.on_close();
     retiring_ = std::move(session_);
     turn_ ^= 1;
-    for (Participant* old : {&retiring_->reliable, &retiring_->best_effort}) {
-      old->only_read(
-          {settings_.hold, settings_.speed_limit, settings_.instruction, settings_.model});
-    }
+    for (Participant* old : retiring_->all()) old->only_read(order_topics(settings_));
   }
-  retire_timer_.set(loop_.clock().now() + Attention::kCatchUp);
+  retire_timer_.set(loop_.clock().now() + kLongestDiscovery);
   orders_.forget_publishers();
   try {
     open();

@@ -16,12 +16,17 @@ namespace leash::ros {
 TopicWriter open_commands(Participant& dds, const Settings& settings);
 
 // It is tied to the computer's present addresses. What comes best-effort has an instance of DDS to
-// itself: there no word waits for a lost one, and no image crowds out a reliable order.
+// itself: there no word waits for a lost one, and no image crowds out a reliable order. So has
+// what is latched: when a publisher tells one reader to skip its history, Cyclone skips it for all.
 struct Session {
-  Session(const io::Clock& clock, const Settings& settings, Participant::Options for_reliable,
-          Participant::Options for_best_effort);
+  enum class Instance : std::uint8_t { kReliable, kBestEffort, kLatched };
 
-  Participant reliable, best_effort;
+  Session(const io::Clock& clock, const Settings& settings,
+          const std::function<Participant::Options(Instance)>& options_for);
+
+  [[nodiscard]] std::array<Participant*, 3> all() { return {&reliable, &best_effort, &latched}; }
+
+  Participant reliable, best_effort, latched;
   const TopicWriter commands, status, list, answers, state;
 };
 
@@ -44,10 +49,11 @@ class Connection {
   [[nodiscard]] const Session* session() const { return session_.get(); }
 
  private:
-  [[nodiscard]] Participant::Options options_for(bool best_effort);
+  [[nodiscard]] Participant::Options options_for(Session::Instance which);
   void open();
   void watch();
   void watch_session(const Session& session);
+  void ask_for_counts(Session& session);
   void check();
   void start_again(const std::string& why);
   void restart();
@@ -64,7 +70,10 @@ class Connection {
   io::Timer retire_timer_{loop_, [this] { retiring_.reset(); }};
   bool restart_is_due_ = false;
   std::string told_state_;                // To this session.
-  std::array<std::uint64_t, 2> drops_{};  // By its two instances, at the last look.
+  std::array<std::uint64_t, 2> drops_{};  // For best-effort readers and the rest, at the last look.
+  Instant looked_at_;
+  std::set<std::string> asked_;  // The topics whose publishers were last asked for their counts.
+  Instant ask_again_at_;
   Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
   std::vector<in_addr_t> addresses_;      // As the session found them.
   std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.

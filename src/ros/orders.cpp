@@ -118,8 +118,20 @@ void Orders::on_restrainer(const std::string& topic, PublisherId id, QosLevel re
   obey([&](Instant now) { rules_->on_restrainer(now, id, topic, reader, there); });
 }
 
-void Orders::on_drops(bool reliable) {
-  obey([&](Instant now) { rules_->on_drops(now, reliable); });
+void Orders::on_drops(Instant since, bool reliable) {
+  obey([&](Instant now) { rules_->on_drops(now, since, reliable); });
+}
+
+std::set<std::string> Orders::topics_to_ask() {
+  const std::lock_guard lock(mutex_);
+  return rules_->topics_to_ask();
+}
+
+void Orders::on_count(PublisherId id, std::uint64_t number, Instant as_of) {
+  std::unique_lock lock(mutex_);
+  if (!rules_->on_count(clock_.now(), id, number, as_of)) return;
+  lock.unlock();
+  review();
 }
 
 void Orders::on_restraint(PublisherId id, std::uint64_t number, bool found) {

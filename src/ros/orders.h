@@ -32,7 +32,9 @@ class Orders {
   void on_stop(std::size_t index, const Origin& origin, bool stop);
   void on_presence(std::size_t index, PublisherId id, bool there);
   void on_restrainer(const std::string& topic, PublisherId id, QosLevel reader, bool there);
-  void on_drops(bool reliable);
+  void on_drops(Instant since, bool reliable);
+  [[nodiscard]] std::set<std::string> topics_to_ask();
+  void on_count(PublisherId id, std::uint64_t number, Instant as_of);
   void on_restraint(PublisherId id, std::uint64_t number, bool found);
   void on_known(PublisherId id, std::uint64_t number);
   void on_release(const Origin& origin, std::string_view what);

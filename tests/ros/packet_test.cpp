@@ -67,6 +67,21 @@ TEST(Packet, RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit) {
   }
 }
 
+TEST(Packet, AHeartbeatTellsItsPublishersLastNumber) {
+  const std::string packet =
+      "RTPS\x02\x03\x01\x0f"
+      "a command's "
+      "\x07\x01\x1c\0\0\0\0\0\0\0\x01\x03\0\0\0\0\x08\0\0\0\0\0\0\0\x07\0\0\0\x63\0\0\0"s;
+  const std::vector<Part> parts = parts_of(packet);
+  ASSERT_EQ(parts.size(), 1U);
+  EXPECT_TRUE(parts[0].is_heartbeat);
+  EXPECT_EQ(parts[0].number, 7U);
+  EXPECT_EQ(parts[0].from, restrainers_in(packet_of(true_payload())).at(0));
+  for (std::size_t size = 0; size < packet.size() - 4; ++size) {
+    EXPECT_TRUE(parts_of(std::string_view(packet).substr(0, size)).empty()) << size;
+  }
+}
+
 TEST(Arrivals, FindAMessagesNumberAndComputerByItsStamp) {
   constexpr PublisherId kHere{1, 1};
   constexpr PublisherId kThere{1, 2};

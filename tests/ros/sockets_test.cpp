@@ -29,7 +29,8 @@ void echo(const io::Descriptor& socket) {
 
 TEST(Sockets, LeaveEveryOtherAloneEvenOneThatTakesOverANumber) {
   int packets = 0;
-  Sockets sockets(true, [&](std::string_view, const sockaddr_in&) { return ++packets > 0; });
+  Sockets sockets(io::system_clock(), true,
+                  [&](std::string_view, const sockaddr_in&, Instant) { return ++packets > 0; });
   const io::Descriptor before = open_udp();
   io::Descriptor adopted;
   ASSERT_TRUE(sockets.adopt([&] { adopted = open_udp(); }));

@@ -57,7 +57,7 @@ Participant::Participant(const io::Clock& clock, const Reach& reach, Options opt
       on_subnet_(reach.discovery == Discovery::kSubnet),
       own_addresses_(network_addresses()),
       // Its ports are open on every address, and it would drive any base that calls there.
-      sockets_(!on_subnet_, std::bind_front(&Participant::on_received, this)),
+      sockets_(clock, !on_subnet_, std::bind_front(&Participant::on_received, this)),
       domain_(std::make_unique<Domain>(reach, options_.instance, options_.introducer, sockets_)),
       handle_(domain_->participant()) {
   nodes_ = watch(DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, on_node);
@@ -87,10 +87,6 @@ TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
 }
 
 void Participant::open(Reader& reader) {
-  if (reader.delivery == QosLevel::kLatched) {
-    const std::lock_guard lock(mutex_);
-    latched_topics_.insert(reader.topic);
-  }
   const Listener listener(dds_create_listener(&reader), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
   dds_lset_liveliness_changed(listener.get(), on_liveliness);
@@ -100,7 +96,18 @@ void Participant::open(Reader& reader) {
       checked(dds_create_reader(handle_, topic, qos.get(), listener.get()), reader.topic);
 }
 
+// A reader that cannot be opened brings no count, and so the robot goes on standing.
+void Participant::ask_for_counts(const std::set<std::string>& topics) {
+  for (const dds_entity_t asker : std::exchange(askers_, {})) dds_delete(asker);
+  for (const Reader& reader : readers_) {
+    if (!topics.contains(reader.topic)) continue;
+    const Qos qos = make_qos(reader.type, QosLevel::kReliable, 1);
+    askers_.push_back(dds_create_reader(handle_, dds_get_topic(reader.handle), qos.get(), nullptr));
+  }
+}
+
 void Participant::only_read(const std::set<std::string>& topics) {
+  retiring_ = true;
   dds_delete(nodes_);
   for (const Reader& reader : readers_) {
     if (!topics.contains(reader.topic)) dds_delete(reader.handle);
@@ -142,8 +149,11 @@ Origin Participant::trace(const Reader& reader, Reader::Match& match, std::int64
     origin.written_ns = 0;
     return origin;
   }
-  // A history that is sent for one reader may reach the topic's others too.
-  const bool live = !latched_topics_.contains(reader.topic);
+  // A publisher of restraints may latch them, and DDS lets it send that history to any reliable
+  // reader.
+  const bool live =
+      reader.delivery == QosLevel::kBestEffort ||
+      (reader.delivery == QosLevel::kReliable && !options_.restraints.contains(reader.topic));
   return stamps_.read({clock_.now(), clock_.wall()}, origin, match.birth, live);
 }
 
@@ -169,7 +179,8 @@ void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_stat
   // A liveliness lease that lapses changes nothing.
   if (status.not_alive_count_change > 0) return;
   match.left = status.alive_count_change <= 0;
-  if (own.on_presence) own.on_presence(match.publisher, own.delivery, !match.left);
+  if (own.on_presence && !own.owner.retiring_)
+    own.on_presence(match.publisher, own.delivery, !match.left);
 }
 
 void Participant::on_node(dds_entity_t handle, void* participant) {
@@ -205,18 +216,21 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
     std::unique_lock lock(own.mutex_);
     if (info.instance_state != DDS_IST_ALIVE) {
       own.births_.erase(id);
+      own.bystanders_.erase(id);
       continue;
     }
     own.births_.emplace(id, LocalStamps::Birth{info.source_timestamp, own.clock_.now()});
-    lock.unlock();
     // Packets that were meant for the last user of a port come here too.
     if (!info.valid_data) continue;
     if (topic.starts_with("rt") && own.options_.restraints.contains(topic.substr(2))) continue;
+    own.bystanders_.insert(id);
+    lock.unlock();
     own.options_.on_known(id, UINT64_MAX);
   }
 }
 
-bool Participant::on_received(std::string_view packet, const sockaddr_in& from) {
+bool Participant::on_received(std::string_view packet, const sockaddr_in& from,
+                              Instant came_after) {
   const in_addr_t address = from.sin_addr.s_addr;
   // The kernel drops a packet from the network that claims one of these addresses.
   const bool local = !on_subnet_ || ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET ||
@@ -224,10 +238,14 @@ bool Participant::on_received(std::string_view packet, const sockaddr_in& from) 
   const std::vector<Part> parts = parts_of(packet);
   for (const Part& part : parts) {
     std::unique_lock lock(mutex_);
-    arrivals_.add(part, local ? std::nullopt : std::optional(address));
+    if (!part.is_heartbeat) arrivals_.add(part, local ? std::nullopt : std::optional(address));
     const bool found = births_.contains(part.from);
+    const bool counts = !bystanders_.contains(part.from);
     lock.unlock();
     if (part.restrains) options_.on_restraint(part.from, part.number, found);
+    // Readers that are about to go cannot show that the next word will be heard.
+    const bool is_last = (part.is_heartbeat || options_.best_effort) && !retiring_;
+    if (counts) options_.on_count(part.from, part.number, is_last ? came_after : kLongAgo);
   }
   return !parts.empty();
 }

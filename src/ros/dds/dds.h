@@ -3,6 +3,7 @@
 
 #include <dds/dds.h>
 
+#include <atomic>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <deque>
@@ -66,6 +67,10 @@ class Participant {
     std::function<void(PublisherId, std::uint64_t)> on_known = [](auto...) {};
     std::function<void()> on_node = [] {};  // It has found one.
     std::set<std::string> restraints;  // Their topics. Publishers are found before readers open.
+    // As in Doubts, for the publishers that may be on those topics.
+    std::function<void(PublisherId, std::uint64_t, Instant as_of)> on_count = [](auto...) {};
+    // Nothing is sent to it a second time, so each message is its publisher's last.
+    bool best_effort = false;
   };
 
   // DDS's threads make every callback.
@@ -87,6 +92,9 @@ class Participant {
     };
     open(readers_.emplace_back(Reader{*this, topic, type, delivery, typed, on_presence}));
   }
+  // Has each reliable publisher on those of its readers' topics send a heartbeat, as it does for
+  // any new reader. Until the next call, a message on them may wait behind one that was lost.
+  void ask_for_counts(const std::set<std::string>& topics);
   // Deletes its writers and its other readers, and makes no other callback.
   void only_read(const std::set<std::string>& topics);
 
@@ -123,7 +131,7 @@ class Participant {
                             void* reader);
   static void on_node(dds_entity_t handle, void* participant);
   static void on_publisher(dds_entity_t handle, void* participant);
-  bool on_received(std::string_view packet, const sockaddr_in& from);
+  bool on_received(std::string_view packet, const sockaddr_in& from, Instant came_after);
   dds_entity_t watch(dds_entity_t list, dds_on_data_available_fn on_change);
   void open(Reader& reader);
   Origin trace(const Reader& reader, Reader::Match& match, std::int64_t written_ns);
@@ -136,12 +144,14 @@ class Participant {
   Arrivals arrivals_;
   LocalStamps stamps_;
   std::map<PublisherId, LocalStamps::Birth> births_;  // Of every publisher that is there.
-  std::set<std::string> latched_topics_;
+  std::set<PublisherId> bystanders_;                  // Those of them that give no restraints.
+  std::atomic<bool> retiring_ = false;
   Sockets sockets_;
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
   dds_entity_t nodes_ = 0;  // Reads who comes and goes.
   std::vector<dds_entity_t> writers_;
+  std::vector<dds_entity_t> askers_;
   std::deque<Reader> readers_;
   boost::circular_buffer<PublisherId> lost_nodes_{4096};
 };

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "ros/dds/reach.h"
+
 namespace leash::ros {
 namespace {
 
 constexpr std::size_t kMostNodes = 4096;
 constexpr Duration kLeastStep = 10ms;
 constexpr Duration kLongestDelay = 5s;
-constexpr Duration kLongestDiscovery = 5s;
 // DDS's threads may tell of a message a little before they tell of its publisher.
 constexpr Duration kOvertaking = 400ms;
 

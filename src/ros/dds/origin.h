@@ -50,6 +50,9 @@ struct Origin {
   Instant born = kLongAgo;      // Its publisher, likewise.
   std::int64_t written_ns = 0;  // By the wall clock.
   std::optional<in_addr_t> other_computer;
+
+  // When its publisher was last seen alive, if it is read `now`. It may have waited in a socket.
+  [[nodiscard]] Instant alive_at(Instant now) const { return other_computer ? now : sent; }
 };
 
 }  // namespace leash::ros

@@ -9,6 +9,7 @@ namespace {
 // The layout is that of DDSI-RTPS 2.3, section 9.4.
 constexpr std::size_t kHeaderBytes = 20;
 constexpr std::size_t kPrefixBytes = 12;
+constexpr char kHeartbeat = 0x07;
 constexpr char kInfoStamp = 0x09;
 constexpr char kInfoSource = 0x0c;
 constexpr char kData = 0x15;
@@ -96,6 +97,11 @@ std::vector<Part> parts_of(std::string_view packet) {
     rest = after(rest, 4 + body.size());
     if (kind == kInfoSource) source = after(body, 8);
     if (kind == kInfoStamp) written_ns = stamp_in(body, flags);
+    if (kind == kHeartbeat && body.size() >= 24 && body[7] == kWriterWithNoKey) {
+      parts.push_back({.from = id_of(source, body.substr(4)),
+                       .number = number_at(body, 16, flags),
+                       .is_heartbeat = true});
+    }
     if (is_data && body.size() >= 20 && body[11] == kWriterWithNoKey) {
       parts.push_back({id_of(source, body.substr(8)), number_at(body, 12, flags), written_ns,
                        kind == kData && restrains(payload_of(body, flags))});

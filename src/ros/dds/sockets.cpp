@@ -5,6 +5,7 @@
 #include <linux/if_packet.h>
 #include <linux/sock_diag.h>
 #include <net/if_arp.h>
+#include <poll.h>
 #include <sys/select.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -32,6 +33,7 @@ thread_local const Sockets* adopter = nullptr;
 struct Slot {
   std::atomic<const Sockets*> owner;
   std::atomic<bool> has_messages;  // The others are for discovery, which makes up for its losses.
+  std::atomic<Instant> empty_at;   // When it was last seen to have no packet waiting.
 };
 // Cyclone waits with select(), which can watch no higher one.
 std::array<Slot, FD_SETSIZE> slots;
@@ -101,8 +103,8 @@ void send_apart(std::string_view packet, const sockaddr_in& to) {
 
 }  // namespace
 
-Sockets::Sockets(bool only_this_computer, OnPacket on_packet)
-    : only_this_computer_(only_this_computer), on_packet_(std::move(on_packet)) {}
+Sockets::Sockets(const io::Clock& clock, bool only_this_computer, OnPacket on_packet)
+    : clock_(clock), only_this_computer_(only_this_computer), on_packet_(std::move(on_packet)) {}
 
 Sockets::~Sockets() {
   for (Slot& slot : slots) {
@@ -131,11 +133,16 @@ std::uint64_t Sockets::drops() const {
 }
 
 bool Sockets::on_open(int socket) const {
-  return slot_of(socket) != nullptr && (!only_this_computer_ || drop_other_computers(socket));
+  if (slot_of(socket) == nullptr) return false;
+  slots[socket].empty_at = clock_.now();
+  return !only_this_computer_ || drop_other_computers(socket);
 }
 
 void Sockets::on_packet(int socket, std::string_view packet, const sockaddr_in& from) const {
-  if (on_packet_(packet, from)) slots[socket].has_messages = true;
+  Slot& slot = slots[socket];
+  if (on_packet_(packet, from, slot.empty_at)) slot.has_messages = true;
+  const Instant now = clock_.now();
+  if (pollfd more{socket, POLLIN, 0}; poll(&more, 1, 0) == 0) slot.empty_at = now;
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.

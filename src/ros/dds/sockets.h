@@ -11,16 +11,19 @@
 #include <functional>
 #include <string_view>
 
+#include "io/clock.h"
+
 namespace leash::ros {
 
 // The sockets of one instance of DDS. It must outlive their use.
 class Sockets {
  public:
-  // It has each packet before Cyclone does, on Cyclone's threads. It returns whether the packet
-  // holds a publisher's message.
-  using OnPacket = std::function<bool(std::string_view, const sockaddr_in& from)>;
+  // It has each packet before Cyclone does, on Cyclone's threads. The packet may have waited in
+  // its socket, but `came_after` that time. It returns whether the packet is a publisher's.
+  using OnPacket =
+      std::function<bool(std::string_view, const sockaddr_in& from, Instant came_after)>;
 
-  Sockets(bool only_this_computer, OnPacket on_packet);
+  Sockets(const io::Clock& clock, bool only_this_computer, OnPacket on_packet);
   Sockets(const Sockets&) = delete;
   Sockets& operator=(const Sockets&) = delete;
   ~Sockets();
@@ -35,6 +38,7 @@ class Sockets {
   void on_packet(int socket, std::string_view packet, const sockaddr_in& from) const;
 
  private:
+  const io::Clock& clock_;
   const bool only_this_computer_;
   const OnPacket on_packet_;
 };

@@ -1,6 +1,7 @@
 // Whether the bridge may have missed an order that is still on its way.
 #pragma once
 
+#include "ros/dds/reach.h"
 #include "units/units.h"
 
 namespace leash::ros {
@@ -9,8 +10,7 @@ class Attention {
  public:
   // With no look for this long, the process has been paused.
   static constexpr Duration kPause = 1s;
-  // Nodes announce themselves, and offer again what was lost, every 3 s. Fast DDS may then take a
-  // second to list its topics.
+  // A node that has been found offers again what was lost within this.
   static constexpr Duration kCatchUp = 5s;
 
   // It starts out deaf.
@@ -20,7 +20,7 @@ class Attention {
   void look(Instant now) {
     if (now - now_ > kPause && sure_at_ != kNever) {
       go_deaf();
-      sure_at_ = now + kCatchUp;
+      sure_at_ = now + kLongestDiscovery;
     }
     now_ = now;
   }
@@ -28,7 +28,7 @@ class Attention {
     deaf_since_ = heard_until();
     sure_at_ = kNever;
   }
-  void listen() { sure_at_ = now_ + kCatchUp; }
+  void listen() { sure_at_ = now_ + kLongestDiscovery; }
 
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] bool sure() const { return now_ >= sure_at_; }

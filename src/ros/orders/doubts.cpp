@@ -4,15 +4,14 @@
 #include <ranges>
 #include <utility>
 
-#include "ros/orders/attention.h"
+#include "ros/orders/strangers.h"
 
 namespace leash::ros {
 namespace {
 
-// What waited in the sockets is read within this long, before or after a loss is noticed.
-constexpr Duration kBacklog = 500ms;
-// A publisher that repeats itself at 1 Hz has spoken again by then.
-constexpr Duration kNextWord = kBacklog + 1500ms;
+// A publisher that repeats itself at 1 Hz has spoken by then, and nobody need be called.
+constexpr Duration kStopAfter = 2s;
+constexpr Duration kPatience = Strangers::kPatience;
 
 }  // namespace
 
@@ -20,84 +19,123 @@ orders::Key Doubts::key_of(PublisherId id) {
   return {orders::Source::kLostOrder, orders::Effect::kStop, "after " + to_hex(id)};
 }
 
-// One that must speak is timed from the first loss, or steady losses would put that off for good.
-void Doubts::Publisher::doubt(Instant now, bool will_send_again) {
-  if (left_at < now - kBacklog || (doubted_at != kNever && !sends_again)) return;
-  doubted_at = now;
-  sends_again = will_send_again;
+void Doubts::Publisher::doubt(Instant at, Instant stand_by, Instant stop_by) {
+  doubted_at = std::max(doubted_at, at);
+  if (topic.empty() || is_known()) return;
+  stands_from = std::min(stands_from, stand_by);
+  stops_from = std::min(stops_from, stop_by);
 }
 
-void Doubts::Publisher::trust() {
-  doubted_at = kNever;
-  imposed = false;
+// Returns whether that ends a stand.
+bool Doubts::Publisher::settle(Instant now) {
+  if (!is_known()) return false;
+  stops_from = kNever;
+  return std::exchange(stands_from, kNever) <= now;
+}
+
+Doubts::Publisher& Doubts::find(PublisherId id) {
+  return find_or_add(publishers_, id, [](const Publisher& one) {
+    return std::max(one.there_until, one.counted_at);
+  });
 }
 
 void Doubts::on_presence(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                          bool there) {
-  Publisher& publisher =
-      find_or_add(publishers_, id, [](const Publisher& one) { return one.left_at; });
-  publisher.topic = topic;
-  publisher.left_at = there ? kNever : std::min(publisher.left_at, now);
-  if (reader > publisher.offer) {
-    publisher.offer = reader;
-    if (!publisher.imposed) publisher.trust();
+  Publisher& publisher = find(id);
+  if (!there) {
+    publisher.was_lost = true;
+    if (publisher.readers.erase(reader) > 0 && publisher.readers.empty())
+      publisher.there_until = now;
+    return;
   }
-  if (!there) return;
-  // It may have come, and spoken, during the loss.
-  const bool reliable = publisher.offer != QosLevel::kBestEffort;
-  if (now - kBacklog <= dropped_at_.at(reliable ? 1 : 0)) publisher.doubt(now, reliable);
-  // A long pause makes every node seem to leave.
-  if (publisher.sends_again && std::exchange(publisher.imposed, false)) set_->withdraw(key_of(id));
+  publisher.reliable |= reader != QosLevel::kBestEffort;
+  publisher.readers.insert(reader);
+  publisher.there_until = kNever;
+  const bool is_new = std::exchange(publisher.topic, topic).empty();
+  if (is_new && set_->find(key_of(id)) != nullptr) publisher.imposed = 0;
+  if (is_new || publisher.was_lost)
+    publisher.doubt(is_new ? last_loss_ : now, now, now + kStopAfter);
 }
 
-void Doubts::on_word(Instant now, const Origin& origin) {
-  if (const auto known = publishers_.find(origin.publisher); known != publishers_.end()) {
-    Publisher& speaker = known->second;
-    const bool is_new = origin.number > speaker.number;
-    speaker.number = std::max(speaker.number, origin.number);
-    if (speaker.doubted_at != kNever && (!is_new || now - kBacklog <= speaker.doubted_at)) return;
-    speaker.trust();
-  }
-  set_->withdraw(key_of(origin.publisher), origin.number);
+bool Doubts::on_count(Instant now, PublisherId id, std::uint64_t number, Instant as_of) {
+  Publisher& publisher = find(id);
+  publisher.written = std::max(publisher.written, number);
+  publisher.counted_at = std::max(publisher.counted_at, as_of);
+  // Each message is counted a moment before it is heard.
+  publisher.doubt(kLongAgo, now + kPatience, now + kPatience);
+  return publisher.settle(now);
 }
 
-void Doubts::on_drops(Instant now, bool reliable) {
-  dropped_at_.at(reliable ? 1 : 0) = now;
+bool Doubts::on_word(Instant now, PublisherId id, std::uint64_t number) {
+  const auto known = publishers_.find(id);
+  if (known == publishers_.end() || number <= known->second.heard) return false;
+  Publisher& speaker = known->second;
+  speaker.heard = number;
+  // Amid steady losses, a publisher that repeats itself is never known, and never far behind.
+  if (speaker.stands_from > now) {
+    speaker.stands_from = std::max(speaker.stands_from, speaker.counted_at + kPatience);
+    speaker.stops_from = std::max(speaker.stops_from, speaker.stands_from);
+  }
+  return speaker.settle(now);
+}
+
+void Doubts::on_drops(Instant now, Instant since, bool reliable) {
+  last_loss_ = now;
   for (Publisher& publisher : publishers_ | std::views::values) {
-    if ((publisher.offer != QosLevel::kBestEffort) == reliable) publisher.doubt(now, reliable);
+    if (publisher.reliable != reliable || publisher.there_until < since) continue;
+    publisher.doubt(now, now + kPatience, now + kStopAfter);
   }
 }
 
-void Doubts::on_pause(Instant now, Duration pause) {
+void Doubts::on_pause(Instant now) {
+  last_loss_ = now;
   for (Publisher& publisher : publishers_ | std::views::values) {
-    // Its backlog must not pass for a word that came after an earlier loss.
-    if (publisher.doubted_at != kNever) publisher.doubted_at = now;
-    // Nodes give the bridge up 10 s after its last announcement, and then keep only what is
-    // latched.
-    if (pause > Attention::kCatchUp) publisher.doubt(now, publisher.offer == QosLevel::kLatched);
+    if (publisher.there_until == kNever) publisher.doubt(now, now, now + kStopAfter);
   }
 }
 
-void Doubts::forget_publishers() {
-  std::erase_if(publishers_, [](const auto& entry) { return entry.second.doubted_at == kNever; });
+void Doubts::on_new_readers(Instant now) {
+  on_pause(now);
+  for (Publisher& publisher : publishers_ | std::views::values) publisher.readers.clear();
 }
 
-void Doubts::review(Instant now) {
+void Doubts::impose(PublisherId id, Publisher& publisher) {
+  // No release that was given before a further message was lost may end the stop.
+  if (std::exchange(publisher.imposed, publisher.written) == publisher.written) return;
+  const char* const why = publisher.heard < publisher.written ? "sent a message that never came"
+                          : publisher.there_until == kNever   ? "has been silent"
+                                                              : "left unheard";
+  set_->impose(key_of(id),
+               {.serial = std::max(publisher.heard, publisher.written),
+                .about = fmt::format("on {}, whose publisher {}", publisher.topic, why)});
+}
+
+bool Doubts::review(const Attention& attention) {
+  const Instant now = attention.now();
+  bool stands = false;
   for (auto& [id, publisher] : publishers_) {
-    if (publisher.doubted_at == kNever) continue;
-    const bool gone = publisher.left_at != kNever;
-    const Duration doubted_for = now - publisher.doubted_at;
-    const bool lifted = publisher.imposed && set_->find(key_of(id)) == nullptr;
-    if (lifted || (publisher.sends_again && !gone && doubted_for >= Attention::kCatchUp)) {
-      publisher.trust();
-    } else if ((gone || (!publisher.sends_again && doubted_for >= kNextWord)) &&
-               !std::exchange(publisher.imposed, true)) {
-      set_->impose(key_of(id),
-                   {.serial = publisher.number,
-                    .about = fmt::format("on {}, whose publisher {} after a loss", publisher.topic,
-                                         gone ? "left" : "was silent")});
+    if (publisher.imposed && set_->find(key_of(id)) == nullptr) {
+      publisher.heard = std::max(publisher.heard, *std::exchange(publisher.imposed, {}));
+      publisher.doubted_at = kLongAgo;
+      publisher.settle(now);
     }
+    if (publisher.stands_from == kNever) {
+      if (std::exchange(publisher.imposed, {})) set_->withdraw(key_of(id));
+      continue;
+    }
+    stands |= publisher.stands_from <= now;
+    const bool lasts = attention.sure() && publisher.stops_from <= now;
+    if (lasts || publisher.imposed || publisher.there_until != kNever) impose(id, publisher);
   }
+  return stands;
+}
+
+std::set<std::string> Doubts::topics_to_ask() const {
+  std::set<std::string> topics;
+  for (const Publisher& one : publishers_ | std::views::values) {
+    if (one.reliable && one.there_until == kNever && !one.is_counted()) topics.insert(one.topic);
+  }
+  return topics;
 }
 
 }  // namespace leash::ros

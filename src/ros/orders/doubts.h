@@ -1,18 +1,21 @@
-// When the kernel drops packets, or the bridge is paused for so long that nodes give it up, any
-// publisher of holds, limits or parks may have said one unheard. Unless DDS will send that again,
-// the robot stops, until that publisher speaks or somebody lifts the stop.
+// Whether the bridge has heard the last word of each publisher of holds, limits, parks and pins.
+// Silence shows nothing. A publisher is in doubt once it is found, and after each pause or loss,
+// until it tells the number of its last message and that message has been heard. The robot stands
+// meanwhile. A doubt that lasts becomes a stop, so that a person can see it and lift it.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "orders/set.h"
 #include "ros/dds/publishers.h"
+#include "ros/orders/attention.h"
 
 namespace leash::ros {
 
-// `now` never falls.
+// `now` never falls. Only review() changes the Set.
 class Doubts {
  public:
   // `set` must outlive it.
@@ -21,34 +24,49 @@ class Doubts {
   // A reader of that kind has found it, or seen it leave.
   void on_presence(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                    bool there);
-  void on_word(Instant now, const Origin& origin);
-  // Packets for the reliable readers, or for the others, have just been dropped.
-  void on_drops(Instant now, bool reliable);
-  // One of that length has just ended.
-  void on_pause(Instant now, Duration pause);
-  // The readers are gone, and may not see who leaves.
-  void forget_publishers();
-  void review(Instant now);
+  // At `as_of` or later, its last message had that number. These two return whether a review is
+  // due.
+  bool on_count(Instant now, PublisherId id, std::uint64_t number, Instant as_of);
+  bool on_word(Instant now, PublisherId id, std::uint64_t number);
+  // Packets for the reliable readers, or for the others, were dropped after `since`.
+  void on_drops(Instant now, Instant since, bool reliable);
+  void on_pause(Instant now);  // As it ends.
+  // Each publisher that the old ones had counts as there, until a new one sees it leave.
+  void on_new_readers(Instant now);
+
+  // Returns whether the robot must stand.
+  bool review(const Attention& attention);
+  // Those on which a publisher in doubt would tell its count, if it were asked.
+  [[nodiscard]] std::set<std::string> topics_to_ask() const;
 
  private:
   struct Publisher {
-    std::string topic;
-    QosLevel offer = QosLevel::kBestEffort;  // By the best reader that has found it.
-    Instant left_at = kNever;
-    std::uint64_t number = 0;  // Of its last message.
-    Instant doubted_at = kNever;
-    bool sends_again = false;  // What it may have lost, so long as it stays.
-    bool imposed = false;
+    std::string topic;  // Empty until it is found. Its packets may come first.
+    bool reliable = false;
+    std::set<QosLevel> readers;  // Those that have it now.
+    bool was_lost = false;       // By any reader, ever.
+    Instant there_until = kLongAgo;
+    std::uint64_t written = 0;
+    std::uint64_t heard = 0;
+    Instant counted_at = kLongAgo;
+    Instant doubted_at = kLongAgo;
+    Instant stands_from = kNever;  // The robot does, for this publisher's sake.
+    Instant stops_from = kNever;
+    std::optional<std::uint64_t> imposed;  // What `written` was when its stop was last imposed.
 
-    void doubt(Instant now, bool will_send_again);
-    void trust();
+    [[nodiscard]] bool is_counted() const { return counted_at >= doubted_at; }
+    [[nodiscard]] bool is_known() const { return is_counted() && heard >= written; }
+    void doubt(Instant at, Instant stand_by, Instant stop_by);
+    bool settle(Instant now);
   };
 
   [[nodiscard]] static orders::Key key_of(PublisherId id);
+  Publisher& find(PublisherId id);
+  void impose(PublisherId id, Publisher& publisher);
 
   orders::Set* set_;
   Publishers<Publisher> publishers_;
-  std::array<Instant, 2> dropped_at_{kLongAgo, kLongAgo};  // By whether the readers are reliable.
+  Instant last_loss_;  // A count from before this shows nothing of a publisher that is found later.
 };
 
 }  // namespace leash::ros

@@ -126,15 +126,14 @@ bool Rules::is_marked(std::size_t index) const {
 }
 
 const Attention& Rules::look(Instant now) {
-  if (const Duration gap = now - attention_.now(); gap > Attention::kPause)
-    doubts_.on_pause(now, gap);
+  if (now - attention_.now() > Attention::kPause) doubts_.on_pause(now);
   attention_.look(now);
   return attention_;
 }
 
 const Attention& Rules::hear(Instant now, const Origin& origin) {
   look(now);
-  doubts_.on_word(now, origin);
+  doubts_.on_word(now, origin.publisher, origin.number);
   const orders::Restraint* unheard = set_->find(Strangers::key_of(origin.publisher));
   if (unheard != nullptr && unheard->inherited && origin.number >= unheard->terms.serial) {
     set_->withdraw(Strangers::key_of(origin.publisher));
@@ -149,7 +148,7 @@ void Rules::go_deaf(Instant now) {
 
 void Rules::forget_publishers() {
   for (StopTopic& topic : stops_) topic.forget_publishers();
-  doubts_.forget_publishers();
+  doubts_.on_new_readers(attention_.now());
 }
 
 void Rules::listen(Instant now) {
@@ -168,19 +167,36 @@ void Rules::on_presence(Instant now, std::size_t index, PublisherId id, bool the
 void Rules::on_restrainer(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                           bool there) {
   doubts_.on_presence(look(now).now(), id, topic, reader, there);
+  doubts_.on_word(now, id, last_of(id));
 }
 
-void Rules::on_drops(Instant now, bool reliable) { doubts_.on_drops(look(now).now(), reliable); }
+void Rules::on_drops(Instant now, Instant since, bool reliable) {
+  doubts_.on_drops(look(now).now(), since, reliable);
+}
+
+bool Rules::on_count(Instant now, PublisherId id, std::uint64_t number, Instant as_of) {
+  return doubts_.on_count(now, id, number, as_of);
+}
+
+bool Rules::on_known(Instant now, PublisherId id, std::uint64_t number) {
+  const bool ends_doubt = doubts_.on_word(now, id, number);
+  return strangers_.on_known(now, id, number) || ends_doubt;
+}
+
+// The number of its last message that was heard, also before the restart.
+std::uint64_t Rules::last_of(PublisherId id) const {
+  return std::max({hold_.last_of(id), limit_.last_of(id), instructions_.last_of(id),
+                   pins_.last_of(id), releases_.last_of(id)});
+}
 
 void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
   // A stop node that is not heard is missed.
   const auto is_node = [&](const StopTopic& topic) { return topic.is_node(id); };
   if (std::ranges::any_of(stops_, is_node)) return;
-  const std::uint64_t last = std::max(
-      {hold_.last_of(id), limit_.last_of(id), instructions_.last_of(id), releases_.last_of(id)});
+  const std::uint64_t last = last_of(id);
   if (number <= last) return;
   // After a crash, nodes go on sending to the same ports before they are found again.
-  const Instant found_by = times_.start + Attention::kCatchUp - Strangers::kPatience;
+  const Instant found_by = times_.start + kLongestDiscovery - Strangers::kPatience;
   strangers_.on_restraint(last > 0 ? std::max(now, found_by) : now, id, number, found || last > 0);
 }
 
@@ -255,7 +271,7 @@ Result<Rules::Release> Rules::lift_all(const Origin& origin, std::string_view wh
       return fail(
           "{} came within {} s of a start or a pause, and may have been left running; run the "
           "command anew",
-          in_quotes(what), Attention::kCatchUp / 1s);
+          in_quotes(what), kLongestDiscovery / 1s);
     case Releases::Verdict::kObey:
       break;
   }
@@ -340,7 +356,7 @@ Rules::Verdict Rules::review(Instant now) {
   Verdict verdict{.catching_up = !look(now).sure(),
                   .awaits_word = strangers_.review(now, *set_),
                   .until = now + Attention::kPause};
-  doubts_.review(now);
+  verdict.awaits_word |= doubts_.review(attention_);
   for (StopTopic& topic : stops_) {
     verdict.stops.push_back(topic.review(now));
     verdict.until = std::min(verdict.until, topic.clear_until());

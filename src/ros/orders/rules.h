@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -65,12 +66,13 @@ class Rules {
   // As in Doubts.
   void on_restrainer(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                      bool there);
-  void on_drops(Instant now, bool reliable);
-  // As in Strangers. The second leaves the Set alone until the next review().
+  void on_drops(Instant now, Instant since, bool reliable);
+  [[nodiscard]] std::set<std::string> topics_to_ask() const { return doubts_.topics_to_ask(); }
+  // As in Strangers.
   void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found);
-  bool on_known(Instant now, PublisherId id, std::uint64_t number) {
-    return strangers_.on_known(now, id, number);
-  }
+  // These two leave the Set alone, and return whether a review() is due.
+  bool on_count(Instant now, PublisherId id, std::uint64_t number, Instant as_of);
+  bool on_known(Instant now, PublisherId id, std::uint64_t number);
   Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
   // False if the word is no mere repeat, but another publisher's stricter one stands.
   bool on_hold(Instant now, const Origin& origin, bool hold);
@@ -102,6 +104,7 @@ class Rules {
  private:
   const Attention& look(Instant now);
   const Attention& hear(Instant now, const Origin& origin);
+  [[nodiscard]] std::uint64_t last_of(PublisherId id) const;
   void load(const std::string& note, const std::vector<bool>& marked);
   LimitTopic& topic_of(orders::Effect effect);
   bool on_level(Instant now, const Origin& origin, orders::Effect effect, Word word);

@@ -12,8 +12,8 @@ namespace {
 using orders::Effect;
 using orders::Source;
 
-// A publisher repeats itself once it has spoken for this long, which a latched history does not
-// take, at gaps no longer than this. It is missed after three gaps, within these bounds.
+// A publisher repeats itself once it has said one word for this long, at gaps no longer than
+// this. It is missed after three gaps, within these bounds.
 constexpr Duration kRepeatsFor = 200ms;
 constexpr Duration kLongestGap = 600ms;
 constexpr Duration kLeastPatience = 500ms;
@@ -63,22 +63,30 @@ void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   if (origin.number < speaker.number || (copy && !speaker.visit)) return;
   speaker.number = origin.number;
   speaker.remote = origin.other_computer.has_value();
-  if (stop && speaker.is_hand() && !speaker.says_true()) {
-    stop_by_hand(origin.publisher, origin.number);
+  if (stop && !speaker.says_true()) {
+    speaker.is_node &= speaker.watched(now);
+    if (speaker.is_hand()) stop_by_hand(origin.publisher, origin.number);
   }
   // Nothing shows how long a radio has held a false back.
   if (!stop && !speaker.remote) set_->withdraw(hand(origin.publisher), origin.number);
   if (!speaker.visit) return;
   Visit& visit = *speaker.visit;
-  const bool spoke = std::exchange(visit.stop, stop).has_value();
-  if (copy) return;
-
-  const Duration gap = now - std::max(std::exchange(speaker.heard_at, now), now - 1h);
-  if (!spoke || gap > kLongestGap) visit.repeats_since = now;
-  if (now - visit.repeats_since < kRepeatsFor) return;
+  const bool same = std::exchange(visit.stop, stop) == stop;
+  if (!copy) {
+    visit.is_repeat = same;
+    visit.word_before = speaker.heard_at;
+  }
+  // After a step of the wall clock, only one reader's copy may show when it was sent.
+  const Instant said = speaker.heard_at =
+      std::max({speaker.heard_at, origin.alive_at(now), now - 1h});
+  const Duration gap = said - std::max(visit.word_before, said - 1h);
+  if (gap > kLongestGap || (!visit.is_repeat && said > visit.expected_by)) {
+    visit.repeats_since = said;
+  }
+  if (said - visit.repeats_since < kRepeatsFor) return;
   visit.expected_by =
-      std::max(visit.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
-  speaker.is_node |= !stop;
+      std::max(visit.expected_by, said + std::clamp(3 * gap, kLeastPatience, kMostPatience));
+  speaker.is_node |= !stop && visit.is_repeat && speaker.watched(now);
 }
 
 void StopTopic::on_presence(Instant now, PublisherId id, bool there) {

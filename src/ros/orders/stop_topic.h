@@ -12,8 +12,9 @@
 namespace leash::ros {
 
 // A publisher is *watched* while it repeats itself, so that its death would be seen within a
-// second. It is a *node* once it has said false while watched, and else a *hand*. The robot needs
-// one watched node, on this computer, with the topic to itself. `now` never falls.
+// second. It is a *node* from when it repeats false while watched until it turns to true while
+// not, and else a *hand*. The robot needs one watched node, on this computer, with the topic to
+// itself. `now` never falls.
 class StopTopic {
  public:
   // Every state but the first holds the robot. So does each stop that it has put in the Set.
@@ -48,14 +49,16 @@ class StopTopic {
   struct Visit {
     Instant since;
     std::optional<bool> stop;
+    bool is_repeat = false;          // That word is the same as the one before.
+    Instant word_before = kLongAgo;  // When that one was said.
     Instant repeats_since;
     Instant expected_by = Instant::min();  // Its next word.
   };
   struct Publisher {
     bool is_node = false;
     bool remote = false;
-    std::uint64_t number = 0;  // Of its last message.
-    Instant heard_at = Instant::min();
+    std::uint64_t number = 0;     // Of its last message.
+    Instant heard_at = kLongAgo;  // When that was said.
     std::optional<Visit> visit;
 
     [[nodiscard]] bool watched(Instant now) const { return visit && now <= visit->expected_by; }

@@ -4,8 +4,8 @@ from time import sleep
 
 import pytest
 
-from rig import now
-from rig.ros import LIMIT, RELEASE, RosRobot
+from rig import now, wait_for
+from rig.ros import HOLD, LIMIT, RELEASE, RosRobot
 
 
 @pytest.mark.parametrize("pause_s, reliable, exits",
@@ -49,3 +49,44 @@ def test_a_limit_that_dds_drops_counts_with_no_stop_topic(site, half):
             if restraint["source"] == "lost_order":
                 robot.once(RELEASE, restraint["release"])
     assert max(speeds) <= 0.11
+
+
+@pytest.mark.parametrize("fast", [False, True])
+def test_a_hold_that_is_latched_once_its_node_has_given_the_bridge_up_arrives(site, fast):
+    robot = RosRobot(site, fast=fast)
+    robot.stop_node(), robot.instruct()
+    node = robot.node().pub(HOLD, latched=True, depth=1).match(HOLD).say(HOLD, False)
+    assert robot.drives(), robot.said()
+    robot.bridge.send_signal(signal.SIGSTOP)
+    sleep(12)  # The bridge's lease is 10 s.
+    node.say(HOLD, True)
+    assert wait_for(lambda: len(node.of("said")) == 2, 10)
+    woken = now()
+    robot.bridge.send_signal(signal.SIGCONT)
+    assert wait_for(lambda: robot.state()["held"], 30), robot.said()
+    assert robot.metres(woken) == 0
+    node.say(HOLD, False)
+    assert robot.drives(), robot.said()
+
+
+@pytest.mark.parametrize("fast", [False, True])
+def test_a_quiet_publishers_count_shows_whether_a_limit_was_missed(site, fast):
+    robot = RosRobot(site, fast=fast)
+    robot.stop_node(), robot.instruct()
+    node = robot.node().pub(HOLD).pub(LIMIT).match(LIMIT).say(LIMIT, 0.45)
+    assert robot.drives(), robot.said()
+    robot.bridge.send_signal(signal.SIGSTOP)
+    sleep(1.5)  # No node notices this, so the bridge has to ask.
+    robot.bridge.send_signal(signal.SIGCONT)
+    assert robot.drives(), robot.said()
+
+    robot.stop()
+    node.say(LIMIT, 0.1)
+    assert wait_for(lambda: len(node.of("said")) == 2, 10)
+    started = now()
+    robot.start()
+    robot.catch_up()
+    assert "/speed_limit" in robot.restraint("lost_order")["text"]
+    assert robot.metres(started) == 0
+    node.say(LIMIT, 0.1)
+    assert robot.drives(speed=0.05), robot.said()
