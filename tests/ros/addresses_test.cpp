@@ -104,7 +104,7 @@ class RemoteBridgeTest : public AddressBridgeTest {
       setenv("CYCLONEDDS_URI",
              R"(<Discovery><Peers><Peer address="192.0.2.2"/></Peers></Discovery>)", 1);
       const Reach reach{.domain = domain(), .discovery = Discovery::kSubnet};
-      listener = std::make_unique<Participant>(clock, reach, Participant::Options{2, {}, [] {}});
+      listener = std::make_unique<Participant>(clock, reach, Participant::Options{9, {}, [] {}});
       unsetenv("CYCLONEDDS_URI");
     });
     listener->read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,

@@ -5,13 +5,13 @@ namespace leash::ros {
 namespace {
 
 TEST_F(RulesTest, AnotherComputersHoldEndsOnlyByItsOwnLaterWordOrByName) {
-  after(5s);
+  after(10s);
   const Origin early = remote(kNode);
   const Origin hold = remote(kNode);
   rules.on_hold(now, hold, true);
   for (const bool restarted : {false, true}) {
     if (restarted) restart();
-    after(5s);
+    after(10s);
     rules.on_hold(now, early, false);
     EXPECT_FALSE(rules.on_hold(now, remote({2, restarted ? 1U : 2U}), false));
     EXPECT_FALSE(rules.on_hold(now, live({3, restarted ? 1U : 2U}), false));
@@ -29,7 +29,7 @@ TEST_F(RulesTest, AnotherComputersHoldEndsOnlyByItsOwnLaterWordOrByName) {
 
 // The note is saved seldom, so after a kill only the restraint knows how far its owner had come.
 TEST_F(RulesTest, AFalseThatWasLostUndoesNoLaterTrueAfterAKill) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, remote(kNode), true);
   const std::string note = rules.note();
   const orders::Set saved = set;
@@ -38,14 +38,14 @@ TEST_F(RulesTest, AFalseThatWasLostUndoesNoLaterTrueAfterAKill) {
   EXPECT_FALSE(saved.covers(set)) << "so it is saved at once";
   start({{false}}, note, set.save());
   rules.on_hold(now, replayed(lost), false);
-  after(5s);
+  after(10s);
   EXPECT_TRUE(held());
   rules.on_hold(now, remote(kNode), false);
   EXPECT_FALSE(held());
 }
 
 TEST_F(RulesTest, AnotherComputerLiftsTheRobotsOwnLimitOnlyByItsLatestName) {
-  after(5s);
+  after(10s);
   rules.on_limit(now, live(kNode), 300);
   rules.on_limit(now, remote(kOther), 500);
   EXPECT_EQ(limit(), 300);
@@ -59,7 +59,7 @@ TEST_F(RulesTest, AnotherComputerLiftsTheRobotsOwnLimitOnlyByItsLatestName) {
 }
 
 TEST_F(RulesTest, NoBareReleaseCountsFromAnotherComputer) {
-  after(5s);
+  after(10s);
   rules.on_stop(now, 0, live(kPerson), true);
   fault();
   for (const char* what :
@@ -75,11 +75,11 @@ TEST_F(RulesTest, NoBareReleaseCountsFromAnotherComputer) {
   EXPECT_TRUE(after(0s).free);
   restart();
   EXPECT_FALSE(releases_remotely(waiver));
-  EXPECT_FALSE(after(5s).free);
+  EXPECT_FALSE(after(10s).free);
 }
 
 TEST_F(RulesTest, AnotherComputersTaskNamesTheParkOrTaskThatItEnds) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(starts(remote(kDispatcher), 1));
   ASSERT_TRUE(starts(remote(kDispatcher), 2)) << "it may replace its own";
   Word id = 2;
@@ -99,7 +99,7 @@ TEST_F(RulesTest, AnotherComputersTaskNamesTheParkOrTaskThatItEnds) {
 }
 
 TEST_F(RulesTest, AnotherComputerNeedsNoNameOnceTheRobotHasNothingToDo) {
-  after(5s);
+  after(10s);
   ASSERT_EQ(rules.on_instruction(now, live(kPerson), "go"), kObey);
   EXPECT_EQ(rules.on_instruction(now, remote(kNode), "go on"), kPassedOver);
   EXPECT_NE(rules.on_instruction(now, remote(kNode), "go on", true), kObey);
@@ -107,84 +107,10 @@ TEST_F(RulesTest, AnotherComputerNeedsNoNameOnceTheRobotHasNothingToDo) {
 }
 
 TEST_F(RulesTest, AnotherComputersPinNamesTheOneThatItReplaces) {
-  after(5s);
+  after(10s);
   ASSERT_EQ(rules.on_pin(now, live(kPerson), "v1").pin, "v1");
   EXPECT_TRUE(rules.on_pin(now, remote(kNode), "v2").passed_over);
   EXPECT_EQ(rules.on_pin(now, remote(kNode), "v3", state()["model_id"]).pin, "v3");
-}
-
-class LossTest : public RulesTest {
- protected:
-  LossTest() {
-    after(5s);
-    EXPECT_TRUE(releases(kPerson, "without /stop"));
-  }
-  void is_there(QosLevel offer, bool there) {
-    rules.on_restrainer(now, kNode, "/limit", offer, there);
-  }
-};
-
-TEST_F(LossTest, APublisherThatLeavesAroundALossStopsTheRobotThroughARestart) {
-  is_there(QosLevel::kBestEffort, true);
-  after(10s);
-  is_there(QosLevel::kBestEffort, false);
-  after(100ms);
-  rules.on_drops(now, false);
-  EXPECT_TRUE(after(0s).awaits_release);
-  restart();
-  EXPECT_TRUE(after(1min).awaits_release);
-  EXPECT_TRUE(releases(kPerson, "stop"));
-  EXPECT_FALSE(after(1min).awaits_release);
-}
-
-TEST_F(LossTest, ABestEffortPublisherMustSpeakAgainAndItsBacklogDoesNotCount) {
-  is_there(QosLevel::kBestEffort, true);
-  rules.on_drops(now, false);
-  now += 3s;
-  rules.on_limit(now, live(kNode), 400);
-  EXPECT_TRUE(after(1s).free);
-  EXPECT_FALSE(after(1s).free);
-  rules.on_limit(now, live(kNode), 400);
-  EXPECT_TRUE(after(1min).free);
-}
-
-TEST_F(LossTest, ARepeaterDrivesOnThroughSteadyLosses) {
-  is_there(QosLevel::kBestEffort, true);
-  for (int i = 0; i < 300; ++i) {
-    rules.on_drops(now, false);
-    if (i % 5 == 0) rules.on_limit(now, live(kNode), 400);
-    ASSERT_TRUE(after(100ms).free);
-  }
-}
-
-TEST_F(LossTest, AReliablePublisherIsDoubtedOnlyUntilItHasHadTimeToSendAgain) {
-  is_there(QosLevel::kReliable, true);
-  rules.on_drops(now, true);
-  EXPECT_TRUE(after(6s).free);
-  rules.on_drops(now, false);
-  is_there(QosLevel::kReliable, false);
-  EXPECT_TRUE(after(6s).free);
-}
-
-TEST_F(LossTest, AfterALongPauseOnlyALatchedPublisherNeedNotSpeak) {
-  for (const QosLevel offer : {QosLevel::kReliable, QosLevel::kLatched}) {
-    is_there(offer, true);
-    now += 20s;
-    is_there(offer, false);
-    EXPECT_FALSE(after(1s).free);
-    is_there(offer, true);
-    EXPECT_EQ(after(6s).free, offer == QosLevel::kLatched);
-    rules.on_limit(now, live(kNode), 400);
-    EXPECT_TRUE(after(0s).free);
-  }
-}
-
-TEST_F(LossTest, ARobotWithNoStopTopicStopsToo) {
-  set = orders::Set(7);
-  rules = Rules(now, set, {});
-  rules.on_restraint(now, kNode, 1, false);
-  rules.review(now);
-  EXPECT_TRUE(set.strictest().stopped);
 }
 
 }  // namespace

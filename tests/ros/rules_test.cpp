@@ -4,20 +4,20 @@ namespace leash::ros {
 namespace {
 
 TEST_F(RulesTest, TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders) {
-  EXPECT_TRUE(after(4900ms).catching_up);
+  EXPECT_TRUE(after(9900ms).catching_up);
   EXPECT_FALSE(after(100ms).catching_up);
   EXPECT_EQ(after(0s).until, now + 1s);
   now += 1100ms;
-  EXPECT_TRUE(after(4900ms).catching_up);
+  EXPECT_TRUE(after(9900ms).catching_up);
   EXPECT_FALSE(after(100ms).catching_up);
   rules.go_deaf(now);
   EXPECT_TRUE(after(1min).catching_up);
   rules.listen(now);
-  EXPECT_FALSE(after(5s).catching_up);
+  EXPECT_FALSE(after(10s).catching_up);
 }
 
 TEST_F(RulesTest, AReplayedHistoryEndsInItsLastWordAndLiftsNothingOnTheWay) {
-  after(5s);
+  after(10s);
   const std::array history{live(kNode), live(kNode)};
   rules.on_hold(now, history[0], false);
   rules.on_hold(now, history[1], true);
@@ -34,13 +34,13 @@ TEST_F(RulesTest, AReplayedHistoryEndsInItsLastWordAndLiftsNothingOnTheWay) {
 }
 
 TEST_F(RulesTest, NoRepeatOrOldMessageLiftsAnothersLimit) {
-  after(5s);
+  after(10s);
   const Origin old = live(kNode);
   rules.on_limit(now, old, kNone);
   rules.on_limit(now, live(kPerson), 100);
   restart();
   rules.on_limit(now, replayed(old), kNone);
-  after(5s);
+  after(10s);
   EXPECT_FALSE(rules.on_limit(now, live(kNode), kNone));
   EXPECT_FALSE(rules.on_limit(now, undated(live(kOther)), kNone));
   EXPECT_EQ(limit(), 100);
@@ -53,14 +53,14 @@ TEST_F(RulesTest, OfOrdersThatAreFoundTogetherTheStrictestStands) {
     start({{false}}, "");
     rules.on_hold(now, live(kNode), first);
     rules.on_hold(now, live(kOther), !first);
-    EXPECT_TRUE(after(5s).restraints.held);
+    EXPECT_TRUE(after(10s).restraints.held);
     rules.on_hold(now, live({2, first ? 1U : 2U}), false);
     EXPECT_FALSE(held());
   }
 }
 
 TEST_F(RulesTest, ANodeThatStartsWithTheBridgeLiftsItsOldSelfsHold) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, live(kNode), true);
   restart();
   ASSERT_TRUE(held());
@@ -97,7 +97,7 @@ TEST_F(RulesTest, ADamagedNoteCountsAsAStopByHand) {
 
 TEST_F(RulesTest, APublisherGivesEachReleaseOnceUntilItSendsAnEmptyOne) {
   for (const char* what : {"stop", "fault", "without /stop"}) {
-    after(5s);
+    after(10s);
     EXPECT_TRUE(releases(kNode, what));
     after(1min);
     EXPECT_FALSE(releases(kNode, what));
@@ -111,7 +111,7 @@ TEST_F(RulesTest, APublisherGivesEachReleaseOnceUntilItSendsAnEmptyOne) {
 }
 
 TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
   rules.on_restraint(now, kNode, 1, false);
   EXPECT_TRUE(after(0s).awaits_release);
@@ -133,7 +133,7 @@ TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) 
 }
 
 TEST_F(RulesTest, ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
   rules.on_restraint(now, kNode, 1, true);
   EXPECT_TRUE(after(500ms).awaits_release) << "as it is found";
@@ -150,7 +150,7 @@ TEST_F(RulesTest, ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown) 
 }
 
 TEST_F(RulesTest, RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
   const Origin release = live(kOther);
   for (std::uint64_t number = 1; number < 10; ++number) {
@@ -181,7 +181,7 @@ TEST_F(RulesTest, ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNode
   rules.on_limit(now, live(kOther), 100);
   restart();
   rules.on_restraint(now, kOther, 2, false);
-  EXPECT_FALSE(after(4500ms).restraints.stopped_by_hand[0]);
+  EXPECT_FALSE(after(9500ms).restraints.stopped_by_hand[0]);
   EXPECT_TRUE(after(500ms).restraints.stopped_by_hand[0]) << "before the robot is let go";
   rules.on_known(now, kOther, 3);
   EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
@@ -190,19 +190,19 @@ TEST_F(RulesTest, ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNode
 }
 
 TEST_F(RulesTest, NoButtonLiftsADroppedRestraintAfterARestart) {
-  after(6s);
+  after(11s);
   rules.on_stop(now, 0, live(kNode), true);
   after(1s);
   rules.on_restraint(now, kOther, 1, false);
   restart();
   rules.on_stop(now, 0, live(kNode), false);
-  EXPECT_TRUE(after(6s).restraints.stopped_by_hand[0]);
+  EXPECT_TRUE(after(11s).restraints.stopped_by_hand[0]);
   EXPECT_TRUE(releases(kPerson, "stop"));
   EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
 }
 
 TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
-  after(5s);
+  after(10s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kOther), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
@@ -214,28 +214,28 @@ TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
 }
 
 TEST_F(RulesTest, AParkThatIsSaidAgainParksAgain) {
-  after(5s);
+  after(10s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kRepeat);
   ASSERT_TRUE(replaces(live(kDispatcher)));
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   restart();
-  after(6s);
+  after(11s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
 }
 
 TEST_F(RulesTest, ANodeThatNeverRepeatsMayGiveItsInstructionAnewButEndsNoParkSo) {
-  after(5s);
+  after(10s);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
   for (const bool parks : {false, false, true}) {
     ASSERT_TRUE(replaces(live(kDispatcher), parks));
-    after(5s);
+    after(10s);
     EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), parks ? kPassedOver : kObey);
   }
 }
 
 TEST_F(RulesTest, AWordThatChangedWhileItsRepeatsWereLostLiftsNoLaterOrder) {
-  after(5s);
+  after(10s);
   for (int i = 0; i < 20; ++i) {
     rules.on_limit(now, live(kNode), 300);
     rules.on_instruction(now, live(kOther), "go");
@@ -254,7 +254,7 @@ TEST_F(RulesTest, AWordThatChangedWhileItsRepeatsWereLostLiftsNoLaterOrder) {
 }
 
 TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
-  after(5s);
+  after(10s);
   const auto arrives = [&](PublisherId id, const char* what, std::optional<Duration> age) {
     Origin origin = live(id);
     origin.sent = age ? now - *age : kLongAgo;
@@ -278,7 +278,7 @@ TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
 }
 
 TEST_F(RulesTest, ALimitsOwnPublisherLiftsItAfterACrashThatLostItsLastWords) {
-  after(5s);
+  after(10s);
   std::string note;
   for (int i = 0; i < 20; ++i) {
     const Origin origin{kNode, QosLevel::kReliable, i + 1U, now};
@@ -286,7 +286,7 @@ TEST_F(RulesTest, ALimitsOwnPublisherLiftsItAfterACrashThatLostItsLastWords) {
     note = rules.take_note(now).value_or(note);
   }
   start(after(0s).restraints, note);
-  ASSERT_EQ(after(6s).restraints.limit_um_s, 100);
+  ASSERT_EQ(after(11s).restraints.limit_um_s, 100);
   rules.on_limit(now, {kNode, QosLevel::kReliable, 21, now}, kNone);
   EXPECT_EQ(limit(), kNone);
 }
@@ -311,14 +311,14 @@ TEST_F(RulesTest, AnOrderThatWasLatchedAfterAStepBackIsObeyedAfterARestart) {
 }
 
 TEST_F(RulesTest, ALateTrueWhoseFalseWasLostOnTheSameWayDoesNotHoldForGood) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, {kNode, QosLevel::kLatched, 2}, false);
   rules.on_hold(now, {kNode, QosLevel::kBestEffort, 1}, true);
-  EXPECT_FALSE(after(5s).restraints.held);
+  EXPECT_FALSE(after(10s).restraints.held);
 }
 
 TEST_F(RulesTest, AnOrderCountsOnceTheMessageBeforeItHasCome) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, live(kNode), false);
   rules.on_hold(now, live(kPerson), true);
   ASSERT_TRUE(releases(kOther, "stop"));
@@ -339,12 +339,12 @@ TEST_F(RulesTest, ARepeatWhoseStartWasLostLiftsOnlyWhatIsOlderThanItsPublisher) 
   for (const bool restarts : {false, true}) {
     const PublisherId early{3, restarts ? 1U : 2U};
     const PublisherId late{4, early[1]};
-    after(5s);
+    after(10s);
     live(early);
     rules.on_stop(now, 0, live({5, early[1]}), true);
     rules.on_hold(now, live({5, early[1]}), true);
     if (restarts) restart();
-    after(7s);
+    after(12s);
     for (int i = 0; i < 3; ++i) {
       EXPECT_FALSE(releases(early, "stop"));
       rules.on_hold(now, live(early), false);
@@ -358,7 +358,7 @@ TEST_F(RulesTest, ARepeatWhoseStartWasLostLiftsOnlyWhatIsOlderThanItsPublisher) 
 }
 
 TEST_F(RulesTest, WhatWasSaidInAnOutageUndoesNothingLaterThatARestartHasKept) {
-  after(5s);
+  after(10s);
   for (int i = 0; i < 20; ++i) rules.on_hold(now, live(kNode), true);
   live(kNode);
   const Origin instruction = live(kOther);
@@ -366,7 +366,7 @@ TEST_F(RulesTest, WhatWasSaidInAnOutageUndoesNothingLaterThatARestartHasKept) {
   rules.on_hold(now, live(kPerson), true);
   rules.on_instruction(now, live(kPerson), "");
   restart();
-  after(7s);
+  after(12s);
   rules.on_hold(now, live(kNode), false);
   EXPECT_TRUE(held());
   EXPECT_EQ(rules.on_instruction(now, replayed(instruction), "go"), kPassedOver);
@@ -378,7 +378,7 @@ TEST_F(RulesTest, WhatWasSaidInAnOutageUndoesNothingLaterThatARestartHasKept) {
 }
 
 TEST_F(RulesTest, ATaskReplacesNothingThatCameAfterItWasSent) {
-  after(5s);
+  after(10s);
   for (const char* text : {"", "go"}) {
     const std::array delayed{live(kDispatcher), live(kDispatcher), live(kDispatcher)};
     ASSERT_EQ(rules.on_instruction(now, live(kPerson), text), kObey);
@@ -390,7 +390,7 @@ TEST_F(RulesTest, ATaskReplacesNothingThatCameAfterItWasSent) {
 }
 
 TEST_F(RulesTest, TheTasksThatFollowALossMayAllBeRepeats) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(replaces(live(kDispatcher)));
   live(kDispatcher);
   rules.on_instruction(now, live(kPerson), "");
@@ -400,7 +400,7 @@ TEST_F(RulesTest, TheTasksThatFollowALossMayAllBeRepeats) {
 }
 
 TEST_F(RulesTest, ARouteThatIsRepeatedEndsNoParkAfterARestart) {
-  after(5s);
+  after(10s);
   const auto repeats = [&] {
     const bool fresh = rules.on_task(now, live(kDispatcher), 17, {});
     rules.on_task(now, live(kDispatcher), std::nullopt, {});
@@ -416,7 +416,7 @@ TEST_F(RulesTest, ARouteThatIsRepeatedEndsNoParkAfterARestart) {
 }
 
 TEST_F(RulesTest, AnUrgentTaskIsAnOrderButReplacesNoInstruction) {
-  after(5s);
+  after(10s);
   const auto interrupts = [&] {
     const Origin task = live(kOther);
     ASSERT_TRUE(rules.on_task(now, task, task.number, {}));
@@ -435,7 +435,7 @@ TEST_F(RulesTest, AnUrgentTaskIsAnOrderButReplacesNoInstruction) {
 }
 
 TEST_F(RulesTest, ADelayedTaskReplacesNoneThatOnlySeemsOlder) {
-  after(5s);
+  after(10s);
   const Origin delayed = live(kDispatcher);
   Origin from_a_slow_clock = live(kOther);
   from_a_slow_clock.sent -= 1min;
@@ -444,7 +444,7 @@ TEST_F(RulesTest, ADelayedTaskReplacesNoneThatOnlySeemsOlder) {
 }
 
 TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
-  after(5s);
+  after(10s);
   const PublisherId beside{kNode[0], kNode[1] | std::uint64_t{1} << 32};
   ASSERT_EQ(node_of(beside), node_of(kNode));
   const Origin park = live(kNode);
@@ -461,9 +461,9 @@ TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
 }
 
 TEST_F(RulesTest, AnInstructionThatIsGivenAnewReplacesNothingLater) {
-  after(5s);
+  after(10s);
   rules.on_instruction(now, live(kNode), "go");
-  after(5s);
+  after(10s);
   const Origin delayed = live(kNode);
   ASSERT_TRUE(replaces(live(kDispatcher)));
   EXPECT_EQ(rules.on_instruction(now, delayed, "go"), kPassedOver);
@@ -486,7 +486,7 @@ TEST_F(RulesTest, OfInstructionsThatAreFoundTogetherTheLaterStands) {
 }
 
 TEST_F(RulesTest, NoSettingOfTheWallClockMakesWhatWasSavedSeemOlder) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, live(kPerson), true);
   const Instant held_at = now;
   rules.set_wall_lead(1000h);
@@ -509,7 +509,7 @@ TEST_F(RulesTest, NoSettingOfTheWallClockMakesWhatWasSavedSeemOlder) {
 }
 
 TEST_F(RulesTest, NeitherOfTwoAlternatingReleasesOutdatesWhatFollowedALostOne) {
-  after(5s);
+  after(10s);
   live(kNode);
   live(kNode);
   rules.on_stop(now, 0, live(kPerson), true);
@@ -520,7 +520,7 @@ TEST_F(RulesTest, NeitherOfTwoAlternatingReleasesOutdatesWhatFollowedALostOne) {
 }
 
 TEST_F(RulesTest, AReleaseFromBeforeNewReadersLiftsNoStopWhoseCommandStillRan) {
-  after(5s);
+  after(10s);
   rules.on_presence(now, 0, kPerson, true);
   rules.on_stop(now, 0, live(kPerson), true);
   const Origin delayed = live(kNode);
@@ -528,13 +528,13 @@ TEST_F(RulesTest, AReleaseFromBeforeNewReadersLiftsNoStopWhoseCommandStillRan) {
   rules.go_deaf(now);
   rules.forget_publishers();
   rules.listen(now);
-  after(6s);
+  after(11s);
   EXPECT_FALSE(rules.on_release(now, delayed, "stop"));
   EXPECT_TRUE(releases(kOther, "stop"));
 }
 
 TEST_F(RulesTest, NoStepBackMakesAReleaseThatRepeatsYounger) {
-  after(5s);
+  after(10s);
   for (const PublisherId id : {kNode, kOther}) {
     const bool start_was_lost = id == kOther;
     if (start_was_lost) live(id);
@@ -554,12 +554,12 @@ TEST_F(RulesTest, NoStepBackMakesAReleaseThatRepeatsYounger) {
 
 TEST_F(RulesTest, NoStepBackInAnOutageMakesAWordThatWasSentAgainYounger) {
   for (const PublisherId id : {kNode, kOther}) {
-    after(5s);
+    after(10s);
     const bool spoke_before = id == kNode;
     if (spoke_before) rules.on_hold(now, live(id), true);
     Origin resent = undated(live(id));
     rules.on_hold(now, live({2, id[1]}), true);
-    after(5s);
+    after(10s);
     rules.on_hold(now, resent, false);
     Origin repeat = by(QosLevel::kBestEffort, live(id));
     repeat.written_ns -= 5s / 1ns;
@@ -571,7 +571,7 @@ TEST_F(RulesTest, NoStepBackInAnOutageMakesAWordThatWasSentAgainYounger) {
 }
 
 TEST_F(RulesTest, AnInstructionThatWasPassedOverReplacesNoneThatFollowsIt) {
-  after(5s);
+  after(10s);
   Origin old = undated(live(kNode));
   old.written_ns += 1min / 1ns;
   rules.on_instruction(now, live(kPerson), "second");
@@ -582,7 +582,7 @@ TEST_F(RulesTest, AnInstructionThatWasPassedOverReplacesNoneThatFollowsIt) {
 }
 
 TEST_F(RulesTest, AnOrderCountsOnceItsOwnStartHasCome) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, live(kNode), true);
   rules.on_hold(now, live(kPerson), true);
   const std::array lifts{live(kNode), live(kNode)};
@@ -593,10 +593,10 @@ TEST_F(RulesTest, AnOrderCountsOnceItsOwnStartHasCome) {
 }
 
 TEST_F(RulesTest, AnOldHistoryLiftsNobodyElsesHold) {
-  after(5s);
+  after(10s);
   rules.on_hold(now, live(kPerson), true);
   const Origin old = live(kNode);
-  after(6s);
+  after(11s);
   rules.on_hold(now, replayed(old), false);
   EXPECT_TRUE(held());
 }
@@ -610,7 +610,7 @@ TEST_F(RulesTest, AHoldThatWasSavedBeforeAllWereHeardStandsAgainstAllUntilTheRes
 }
 
 TEST_F(RulesTest, ANoteIsDueWhenARepeatBindsAgainOrTheWallClockSteps) {
-  after(5s);
+  after(10s);
   rules.on_limit(now, live(kNode), 100);
   for (int i = 0; i < 20; ++i) rules.on_limit(now, live(kOther), 200 + i);
   const Origin repeat = live(kNode);
@@ -622,16 +622,16 @@ TEST_F(RulesTest, ANoteIsDueWhenARepeatBindsAgainOrTheWallClockSteps) {
 }
 
 TEST_F(RulesTest, AnInstructionIsNotGivenAnewAfterALoss) {
-  after(5s);
+  after(10s);
   rules.on_instruction(now, live(kNode), "go");
   live(kNode);
   ASSERT_TRUE(replaces(live(kDispatcher)));
-  after(5s);
+  after(10s);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kPassedOver);
 }
 
 TEST_F(RulesTest, AParkStandsThoughItsPublishersNextWordIsPassedOver) {
-  after(5s);
+  after(10s);
   const std::array delayed{live(kNode), live(kNode)};
   const Origin latched = live(kOther);
   ASSERT_EQ(rules.on_instruction(now, latched, "go on"), kObey);
@@ -642,7 +642,7 @@ TEST_F(RulesTest, AParkStandsThoughItsPublishersNextWordIsPassedOver) {
 }
 
 TEST_F(RulesTest, ASecondLossDoesNotEndTheDoubtOfTheFirst) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(replaces(live(kDispatcher)));
   live(kDispatcher);
   rules.on_instruction(now, live(kPerson), "");
@@ -653,7 +653,7 @@ TEST_F(RulesTest, ASecondLossDoesNotEndTheDoubtOfTheFirst) {
 }
 
 TEST_F(RulesTest, NeitherADelayedReleaseNorALateEmptyMessageRenewsAnother) {
-  after(5s);
+  after(10s);
   const Origin empty = live(kNode);
   ASSERT_TRUE(releases(kNode, "stop"));
   EXPECT_EQ(rules.on_release(now, empty, ""), Release::kNothing);
@@ -669,7 +669,7 @@ TEST_F(RulesTest, NeitherADelayedReleaseNorALateEmptyMessageRenewsAnother) {
 }
 
 TEST_F(RulesTest, ALateCopyOfAStopThatWasReleasedStopsNothing) {
-  after(5s);
+  after(10s);
   const Origin stop = live(kPerson);
   rules.on_presence(now, 0, kPerson, true);
   rules.on_stop(now, 0, stop, true);
@@ -680,7 +680,7 @@ TEST_F(RulesTest, ALateCopyOfAStopThatWasReleasedStopsNothing) {
 }
 
 TEST_F(RulesTest, AMessageThatIsRefusedIsNotTakenForLost) {
-  after(5s);
+  after(10s);
   const std::array typos{live(kNode), live(kOther)};
   rules.on_pin(now, live(kPerson), "v1");
   rules.on_stop(now, 0, live(kPerson), true);
@@ -692,7 +692,7 @@ TEST_F(RulesTest, AMessageThatIsRefusedIsNotTakenForLost) {
 }
 
 TEST_F(RulesTest, ATaskThatMayBeSentAgainEndsNoParkOfItsOwnPublisher) {
-  after(5s);
+  after(10s);
   live(kDispatcher);
   ASSERT_TRUE(replaces(live(kDispatcher), true));
   EXPECT_FALSE(replaces(live(kDispatcher)));
@@ -701,7 +701,7 @@ TEST_F(RulesTest, ATaskThatMayBeSentAgainEndsNoParkOfItsOwnPublisher) {
 }
 
 TEST_F(RulesTest, ATaskThatWasDroppedDoesNotStartAgainAfterARestart) {
-  after(5s);
+  after(10s);
   ASSERT_TRUE(starts(live(kDispatcher), 17));
   const Origin latched = live(kNode);
   ASSERT_EQ(rules.on_instruction(now, latched, "go"), kObey);
@@ -709,7 +709,7 @@ TEST_F(RulesTest, ATaskThatWasDroppedDoesNotStartAgainAfterARestart) {
   EXPECT_FALSE(starts(live(kDispatcher), 17));
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kObey);
 
-  after(5s);
+  after(10s);
   ASSERT_TRUE(starts(live(kDispatcher), 18, true));
   ASSERT_TRUE(starts(live(kDispatcher), 19));
   ASSERT_TRUE(starts(live(kDispatcher), 20));
@@ -720,7 +720,7 @@ TEST_F(RulesTest, ATaskThatWasDroppedDoesNotStartAgainAfterARestart) {
 }
 
 TEST_F(RulesTest, ATaskThatIsQueuedIsAnOrder) {
-  after(5s);
+  after(10s);
   const Origin delayed = live(kDispatcher);
   const Origin queued = live(kOther);
   rules.on_task(now, queued, std::nullopt, {});
@@ -741,7 +741,7 @@ TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt
 }
 
 TEST_F(RulesTest, ALatchedInstructionStaysOldAfterItsPublisherIsForgotten) {
-  after(5s);
+  after(10s);
   const Origin latched = live(kNode);
   rules.on_instruction(now, latched, "go");
   for (std::uint64_t i = 0; i < 300; ++i) {
@@ -753,7 +753,7 @@ TEST_F(RulesTest, ALatchedInstructionStaysOldAfterItsPublisherIsForgotten) {
 }
 
 TEST_F(RulesTest, APinThatWasRolledBackStaysSo) {
-  after(5s);
+  after(10s);
   const Origin latched = live(kNode);
   EXPECT_EQ(rules.on_pin(now, latched, "v2").pin, "v2");
   EXPECT_EQ(rules.on_pin(now, live(kPerson), "v1").pin, "v1");
@@ -763,7 +763,7 @@ TEST_F(RulesTest, APinThatWasRolledBackStaysSo) {
 }
 
 TEST_F(RulesTest, APublisherWhoseClockStepsBackIsStillHeard) {
-  after(5s);
+  after(10s);
   const auto say = [&](std::int64_t stamp, bool hold) {
     after(2s);
     Origin origin = live(kNode);
@@ -782,7 +782,7 @@ TEST_F(RulesTest, APublisherWhoseClockStepsBackIsStillHeard) {
 }
 
 TEST_F(RulesTest, ALimitThatKeepsChangingIsSeldomNoted) {
-  after(5s);
+  after(10s);
   int notes = 0;
   for (int i = 0; i < 600; ++i) {
     now += 100ms;

@@ -7,7 +7,7 @@ using enum StopTopic::State;
 
 class StopTopicTest : public RulesTest {
  protected:
-  StopTopicTest() { after(5s); }
+  StopTopicTest() { after(10s); }
 
   void comes(PublisherId id) { rules.on_presence(now, 0, id, true); }
   void leaves(PublisherId id) { rules.on_presence(now, 0, id, false); }
@@ -98,12 +98,12 @@ TEST_F(StopTopicTest, AHandIsNoSuccessorAndOneWhoseWordIsLostCountsAsAStop) {
 
 TEST_F(StopTopicTest, AWaiverEndsOnceANodeComesAndAtEachRestart) {
   for (int boot = 0; boot < 3; ++boot) {
-    EXPECT_FALSE(after(5s).free);
+    EXPECT_FALSE(after(10s).free);
     EXPECT_TRUE(released("without /stop"));
     EXPECT_TRUE(after(1min).free);
     restart();
   }
-  after(5s);
+  after(10s);
   ASSERT_TRUE(released("without /stop") && repeat({kNode}));
   leaves(kNode);
   EXPECT_FALSE(after(0s).free);
@@ -117,6 +117,43 @@ TEST_F(StopTopicTest, ARespawnReplacesItsDeadSelfWhichCanStillStopTheRobot) {
   EXPECT_FALSE(repeat({kOther}));
   leaves(kNode);
   EXPECT_TRUE(repeat({kOther}));
+}
+
+TEST_F(StopTopicTest, ATapMakesNoNodeOfAButton) {
+  says(kPerson, true);
+  after(200ms);
+  says(kPerson, false);
+  EXPECT_FALSE(after(0s).free);
+}
+
+TEST_F(StopTopicTest, ATrueAfterASilenceIsAStopByHandWhichNoNewNodeOverrules) {
+  ASSERT_TRUE(repeat({kPerson}));
+  after(2s);
+  says(kPerson, true);
+  EXPECT_FALSE(repeat({kNode}));
+  released("stop");
+  EXPECT_FALSE(repeat({kNode}));
+  says(kPerson, false);
+  leaves(kPerson);
+  EXPECT_TRUE(repeat({kNode}));
+}
+
+TEST_F(StopTopicTest, AWordThatWaitedInASocketCountsFromWhenItWasSent) {
+  ASSERT_TRUE(repeat({kNode}));
+  const Origin last = live(kNode);
+  now += 390ms;
+  rules.on_stop(now, 0, last, false);
+  EXPECT_EQ(after(0s).until, last.sent + 500ms);
+}
+
+TEST_F(StopTopicTest, ANodeIsWatchedThoughOnlyTheSecondCopyOfEachWordHasADate) {
+  comes(kNode);
+  for (int i = 0; i < 20; ++i) {
+    const Origin word = live(kNode);
+    rules.on_stop(now, 0, undated(word), false);
+    rules.on_stop(now, 0, word, false);
+    EXPECT_EQ(after(0s).free, i >= 2) << i;
+  }
 }
 
 TEST_F(StopTopicTest, ADeadNodesBacklogDoesNotPutItBesideItsSuccessor) {
@@ -136,7 +173,7 @@ TEST_F(StopTopicTest, TwoNodesOnATopicAreAStopThatOutlastsEitherAndARestart) {
   EXPECT_FALSE(repeat({kNode}));
   EXPECT_FALSE(releases_remotely(while_shared));
   restart();
-  after(5s);
+  after(10s);
   EXPECT_FALSE(repeat({kNode}));
   EXPECT_TRUE(released("stop"));
   EXPECT_TRUE(repeat({kNode}));
