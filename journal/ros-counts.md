@@ -1,0 +1,43 @@
+# A ROS publisher is trusted on evidence alone
+
+Area: orders. Status: current.
+
+## The problem
+
+The bridge doubted a publisher of restraints only after listed mishaps, and a timer ended most doubts. Six ordinary faults lost a hold or a limit
+with no stop. Each new mishap would have needed a rule of its own.
+
+## The choice
+
+The publisher states the fact. A reliable writer's heartbeat has the number of its last message. A message that comes best-effort is its
+publisher's last. The bridge reads both from the packets, and the robot drives only while that number has been heard, by a count that is later than
+the last pause, loss or match.
+
+- **A count has a date.** A packet came after its socket was last seen empty. So no backlog passes for news, and no other computer's clock is read.
+- **The bridge can ask.** A quiet writer sends no heartbeat once all is acknowledged, but sends one to each new reader. So the bridge opens a
+  reader for as long as it lacks a count. Cyclone 0.10 and Fast DDS 2.9 both answer, as `test_a_quiet_publishers_count_shows_whether_a_limit_was_missed` shows.
+- **Latched readers have their own instance,** since Cyclone applies one reader's GAP to all of an instance. For the same reason the asking reader
+  is opened among the best-effort ones.
+
+## Options that lost
+
+These were reasoned through, and not built.
+
+| option | why not |
+| --- | --- |
+| Count a GAP as a loss | Heartbeats show every loss that matters. A skipped message with a later one heard is superseded. |
+| Have every quiet publisher speak again after a pause | A person would be needed after each pause, though nothing was lost. |
+| Wait for the publishers that were saved | A restarted node has a new id, so each reboot would need a person. |
+| Stand at once at each dropped packet | Steady drops of images would park a robot whose limit is repeated. It stands after 0.5 s with no fresh word. |
+
+## What it costs
+
+- The robot stands for 10 s, not 5, after a start, a restart of DDS or a pause of over a second.
+- A new publisher halts the robot until its count comes. A best-effort publisher does so until it first speaks.
+- An unlatched order from before the bridge's start is a stop, until its node speaks or a person releases it. The release does not outlast a restart.
+- A third DDS participant, and one `poll()` for each packet.
+
+## What is left
+
+A node that is cut off sends the bridge exactly what a node with nothing to say would, until its lease ends. It then looks like a node that has died.
+Its order is obeyed, or missed with a stop, once it is back. A node that speaks and exits while the bridge is down sends the bridge nothing.
