@@ -39,6 +39,7 @@ def start(site: Any, interface: str, raw: bool, config: dict[str, str], model: A
         robot.camera.exit()
         robot.node().do(*(["raw", "scene"] if raw else ["camera", "scene.jpg"]))
         robot.stop_node(), robot.instruct()
+        robot.catch_up()
         return robot.bridge
     site.server(model.url, slots=8)
     if interface == "C++":
