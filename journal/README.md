@@ -151,6 +151,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [A ROS publisher is trusted on evidence alone](ros-counts.md) | current |
 | [A speed limit at run time, and tasks that chain](speed-limit-and-chains.md) | current |
 | [Only the robot knows where it is](positions.md) | current |
 | [Operators' orders](orders.md) | current |

@@ -443,7 +443,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
 | [A hold for `leeds/robot-1` held nobody](name-with-site-holds-nobody.md) | fixed |
+| [A hold from a node that started during a pause was lost](hold-of-node-born-in-pause-is-lost.md) | fixed |
+| [A hold that a node sent as it woke was lost](hold-of-waking-node-is-lost.md) | fixed |
+| [A hold that was latched in an outage or a pause never arrived](outage-loses-latched-hold-for-good.md) | fixed |
 | [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
+| [A hold that was sent just after DDS restarted was lost](hold-lost-as-dds-restarts.md) | fixed |
 | [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
 | [A late camera took a robot too far into a held area](late-camera-overruns-area-margin.md) | fixed |
@@ -452,6 +456,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
 | [A lift missed a robot that had moved, or a site that was renamed](forced-lift-misses-moved-robot.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
+| [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
 | [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
@@ -519,10 +524,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a restart, a dropped task came back over a later instruction](restart-older-task-beats-later-order.md) | fixed |
 | [After a restart, a park button's first press was ignored](park-ignored-after-restart.md) | fixed |
 | [After a restart, an older instruction ended a later park](older-instruction-ends-park-after-restart.md) | fixed |
+| [After a short pause, the robot set off on a dead stop node's words](short-pause-hides-dead-stop-node.md) | fixed |
 | [After a skipped tick, no stop reached a base that only knows a timeout](stop-ignored-after-skip.md) | fixed |
+| [After a start, the robot drove before it had found the node that held it](hold-found-after-robot-drives.md) | fixed |
 | [After a step back and a restart, a node's old order ended its own later park](step-and-restart-end-own-nodes-park.md) | fixed |
 | [After a step back, the robot's own dispatcher was refused for a minute](step-back-refuses-tasks.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [After an inserted task, an order drove along its slow edge at full speed](slow-edge-driven-fast-after-own-task.md) | fixed |
+| [After one short tap, a stop button no longer held the robot](tapped-button-loses-its-later-stop.md) | fixed |
 | [After rediscovery, a publisher's older message replaced its last](older-latched-order-wins.md) | fixed |
 | [After the wall clock stepped back, a leased stop node's death went unseen](clock-step-hides-dead-stop-node.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An `insert_task` on arrival left the order's last drive behind](inserted-task-orphans-last-drive.md) | fixed |
