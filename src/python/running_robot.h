@@ -48,6 +48,8 @@ class RunningRobot {
   void close();
   // Throws std::runtime_error once it is closed, but not yet for callbacks while it brakes.
   [[nodiscard]] Robot& robot();
+  // It lets go of the lock, so that no other thread's stop waits for the disk.
+  void reload_key();
   // A sensor's thread often outlives the robot by a moment, so these four then do nothing.
   void add_frame(RobotClock::time_point captured, const pybind11::buffer& picture,
                  std::vector<float> state, const std::optional<std::string>& format);
@@ -74,6 +76,7 @@ class RunningRobot {
   std::unique_ptr<Robot> owned_;  // Null once close() has begun.
   Robot* robot_ = nullptr;
   bool closing_ = false;
+  int reloads_ = 0;  // Under way.
 };
 
 }  // namespace leash::python
