@@ -396,7 +396,7 @@ TEST(Vehicle, ATaskThatIsInsertedOnArrivalLeavesNoStepBehind) {
     }
     bool inserts = false;
   } floor;
-  floor.send(line("a", 0, 0, 1, 1));
+  floor.send(line("a", 0, 0, 1, 2));
   floor.inserts = true;
   floor.move_to(10);
   EXPECT_EQ(floor.state["lastNodeId"], "n1");
