@@ -243,6 +243,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A second close() returned while the robot still drove](second-close-returns-early.md) | fixed |
 | [A slow error hook crashed a Python program's exit](slow-error-hook-crashes-exit.md) | fixed |
 | [At an exit, listeners heard a `done` that the log never had](unlogged-done-told-at-exit.md) | fixed |
+| [Python's `reload_key()` made another thread's stop wait for the disk](reload-key-holds-up-python-stop.md) | fixed |
 | [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
 | [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
 | [exit() lost task ends, and hung if a listener called it](exit-and-listeners.md) | fixed |
