@@ -197,6 +197,7 @@ class Service::Sessions {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
     const std::filesystem::path& folder = session.folder;
+    TRY(root_->settle("."));  // Its volume may have been unmounted.
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
     const bool only_asks =
         request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();

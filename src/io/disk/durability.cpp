@@ -60,7 +60,32 @@ Mount find_mount(std::uint64_t id) {
   return mount;
 }
 
+// Of the path, or else of its nearest parent that is there.
+std::uint64_t device_of(fs::path path) {
+  struct stat status {};
+  while (::stat(path.c_str(), &status) != 0 && path.has_relative_path()) path = path.parent_path();
+  return status.st_dev;
+}
+
+bool is_mount_point(const fs::path& path) {
+  return !path.has_relative_path() || device_of(path) != device_of(path.parent_path());
+}
+
 }  // namespace
+
+Volume::Volume(const fs::path& folder) : folder_(folder), device_(device_of(folder)) {
+  std::error_code gone;
+  mount_point_ = fs::weakly_canonical(fs::absolute(folder, gone), gone);
+  while (!is_mount_point(mount_point_)) mount_point_ = mount_point_.parent_path();
+}
+
+Result<> Volume::check_mounted() const {
+  if (!is_mount_point(mount_point_)) {
+    return fail("the disk of {} is gone; mount it at {} again", folder_.string(),
+                mount_point_.string());
+  }
+  return device_of(folder_) == device_ ? Result<>() : check_durable(folder_);
+}
 
 Result<> check_durable(const fs::path& folder) {
   std::error_code error;

@@ -12,6 +12,7 @@
 
 #include "base/try.h"
 #include "io/disk/descriptor.h"
+#include "io/disk/durability.h"
 
 namespace leash::io {
 namespace {
@@ -123,7 +124,7 @@ class PosixFile final : public File {
 class PosixDisk final : public Disk {
  public:
   PosixDisk(fs::path folder, std::optional<Descriptor> lock)
-      : folder_(std::move(folder)), lock_(std::move(lock)) {}
+      : folder_(std::move(folder)), volume_(folder_), lock_(std::move(lock)) {}
 
   Result<std::unique_ptr<File>> create(const std::string& name) override {
     TRY(hold_folder());
@@ -231,10 +232,12 @@ class PosixDisk final : public Disk {
   Result<> hold_folder() {
     const std::lock_guard guard(mutex_);
     if (!lock_ || is_at(*lock_, folder_)) return {};
+    TRY(volume_.check_mounted());
     return take_folder(folder_).map([&](Descriptor lock) { lock_.emplace(std::move(lock)); });
   }
 
   fs::path folder_;
+  Volume volume_;
   std::mutex mutex_;
   std::optional<Descriptor> lock_;  // A writer's.
 };

@@ -3,7 +3,7 @@ import subprocess
 
 import pytest
 
-from rig import LEASH, Kserve, isolate, run, slow, steady
+from rig import LEASH, Kserve, isolate, now, run, slow, steady, wait_for
 from rig.site import REAL
 
 RENDERED = 'camera = "rendered"'
@@ -58,6 +58,53 @@ def test_a_pretend_robot_drives_and_its_log_says_what_it_is(mounted):
     site = mounted("tmpfs")
     robot = site.robot().drives()
     assert "its hardware is pretend" in site.leash("log", "show", robot.log).stdout
+
+
+@pytest.fixture
+def plug(make_site):
+    """Gives a site, and a function that mounts one and the same disk at a folder."""
+    isolate(network=False, mounts=True)
+    site = make_site()
+    site.server(Kserve(slow(0.1, steady(0.5))).url, slots=2)
+    points = [site.folder / "disk"]
+    points[0].mkdir()
+    run("mount", "-t", "tmpfs", "none", points[0])
+
+    def mount(point):
+        point.mkdir(exist_ok=True)
+        run("mount", "--bind", points[0], point)
+        points.append(point)
+
+    yield site, mount
+    for point in reversed(points):
+        subprocess.run(["umount", "--lazy", point], capture_output=True)
+
+
+def test_a_robot_stands_while_its_card_is_unmounted(plug):
+    site, mount = plug
+    mount(site.folder / "robot-1.log")
+    robot = site.robot().drives()
+    run("umount", "--lazy", robot.log)
+    assert wait_for(lambda: "is gone; mount it" in robot.said(), 20)
+    assert wait_for(lambda: robot.metres(now() - 1) == 0, 20)
+    assert not list(robot.log.glob("*.leashlog"))
+    mount(robot.log)
+    robot.drives()
+
+
+def test_an_archive_confirms_nothing_while_its_volume_is_unmounted(plug):
+    site, mount = plug
+    mount(site.folder / "archive")
+    site.issue("robot-1", "robot")
+    archive = site.archive()
+    run("umount", "--lazy", archive.folder)
+    robot = site.robot(log=archive.line).drives()
+    robot.exit()
+    assert "stays on the robot" in robot.said() and not list(archive.folder.iterdir())
+    mount(archive.folder)
+    robot.start()
+    robot.drives().exit()
+    assert len(archive.segments_of(robot)) == 2
 
 
 def test_a_real_archive_does_not_start_in_memory(site):

@@ -432,6 +432,7 @@ Result<> Restraints::save_spare(Instant now, const Notes& notes) {
                             !list_.empty() || std::ranges::any_of(flags_, &Flag::is_set);
     lock.unlock();
     if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
+    TRY(spare_volume_.check_mounted());
     spare_disk_ = TRY(io::make_disk(spare_folder_));
     // A limit that cannot be read is written over.
     std::ignore = spare_.emplace(Shelf{1, *spare_disk_}).limit.load();

@@ -19,6 +19,7 @@
 #include "host/robot/motors/limit_file.h"
 #include "host/robot/motors/stop_latch.h"
 #include "host/robot/threads/doorbell.h"
+#include "io/disk/durability.h"
 #include "io/token_bucket.h"
 #include "io/warnings.h"
 #include "orders/set.h"
@@ -137,6 +138,7 @@ class Restraints {
 
   Shelf first_;
   const std::filesystem::path spare_folder_;
+  const io::Volume spare_volume_{spare_folder_};
   const std::unique_ptr<io::Disk> spare_at_start_;  // For reading. Null if there was none.
   std::unique_ptr<io::Disk> spare_disk_;
   std::optional<Shelf> spare_;
