@@ -3,7 +3,6 @@
 #include <boost/algorithm/hex.hpp>
 #include <tuple>
 
-#include "archive/clip_intake.h"
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
 #include "log/images/clips.h"
@@ -16,10 +15,6 @@ namespace {
 
 constexpr const char* kIncoming = log::kIncomingName;
 constexpr const char* kUnreadableManifest = log::kUnreadableManifestName;
-
-std::string digest_of(const std::string& sha256) {
-  return boost::algorithm::hex_lower(sha256.substr(0, log::kDigestDigits / 2));
-}
 
 }  // namespace
 
@@ -48,21 +43,17 @@ Result<Reply::Kind> Intake::take(const Request& request) {
 
 Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_.reset();
-  if (log::parse_clip({offer.name()})) return take_clip(disk_, offer);
+  offer_ = offer;
+  if (log::parse_clip({offer.name()})) return take_clip(offer);
   if (const Result<> valid = retention::check_segment({offer.name(), offer.bytes()}); !valid) {
     return fail("cannot take a file: {}", valid.error().message);
   }
-  offer_ = offer;
   segment_ = log::parse_segment({offer.name(), offer.bytes()}).value();
   if (offer.has_part()) return take_part(offer.part());
+  if (offer.sha256().empty()) return TRY(lists_all(offer)) ? Reply::LISTED : Reply::WANTED;
+
   // A name that cannot be looked up may be taken.
   const std::optional<std::uint64_t> stored = disk_.size_of(offer.name()).value_or(UINT64_MAX);
-  if (offer.sha256().empty()) {
-    // A file that is not in the manifest was never confirmed: it was put here, or a crash came.
-    const bool listed = stored == offer.bytes() && TRY(manifest())->lists(segment_);
-    return listed ? Reply::LISTED : Reply::WANTED;
-  }
-
   if (!stored && holds_offer(open_name())) {
     TRY(name_as_sent(open_name()));
     return confirm();
@@ -80,6 +71,26 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_ = TRY(disk_.create(kIncoming));
   bytes_to_come_ = offer.bytes();
   return take_piece("");  // A power cut can leave an empty segment.
+}
+
+Result<bool> Intake::lists(const io::FileInfo& file) {
+  const bool is_clip = log::parse_clip(file).has_value();
+  if (!is_clip) TRY(retention::check_segment(file));
+  if (disk_.size_of(file.name).value_or(std::nullopt) != file.bytes) return false;
+  if (is_clip) return true;
+  // A segment that is not in the manifest was never confirmed: it was put here, or a crash came.
+  return TRY(manifest())->lists(log::parse_segment(file).value());
+}
+
+Result<bool> Intake::lists_all(const Offer& question) {
+  for (const Offer::File& other : question.others()) {
+    if (!TRY(lists({other.name(), other.bytes()}))) return false;
+  }
+  return lists({question.name(), question.bytes()});
+}
+
+std::string Intake::digest_of(const std::string& sha256) {
+  return boost::algorithm::hex_lower(sha256.substr(0, log::kDigestDigits / 2));
 }
 
 // A segment gets its name last of all, so a name always stands for whole, durable bytes.

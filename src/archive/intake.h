@@ -37,6 +37,10 @@ class Intake {
   Result<Reply::Kind> take_offer(const Offer& offer);
   Result<Reply::Kind> take_piece(std::string_view piece);
   Result<Reply::Kind> take_part(const Offer::Part& part);
+  Result<Reply::Kind> take_clip(const Offer& offer);
+  Result<bool> lists(const io::FileInfo& file);
+  Result<bool> lists_all(const Offer& question);
+  static std::string digest_of(const std::string& sha256);
   Result<> name_as_sent(const std::string& file);
   Result<Reply::Kind> confirm();
   Result<> list(const log::Segment& segment, bool found);

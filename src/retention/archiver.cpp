@@ -16,17 +16,20 @@ constexpr std::size_t kAlwaysKept = 2;
 // That goes round a month of segments in a week.
 constexpr std::size_t kChecksPerCall = 4;
 
-Request offer_of(const io::FileInfo& segment, const std::string& sha256) {
-  Request request;
-  request.mutable_offer()->set_name(segment.name);
-  request.mutable_offer()->set_bytes(segment.bytes);
-  request.mutable_offer()->set_sha256(sha256);
-  return request;
-}
-
 }  // namespace
 
 Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
+  trouble_ = {};
+  just_read_back_.clear();
+  TRY(copy_and_delete(archive, log_has_ended));
+  if (archive == nullptr || !(check_is_due_ || log_has_ended)) return trouble_;
+  const std::uint64_t known_losses = losses_;
+  TRY(check(*archive));
+  if (losses_ != known_losses) TRY(copy_and_delete(archive, log_has_ended));
+  return trouble_;
+}
+
+Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   std::vector<log::Segment> segments = TRY(log::list_history(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
@@ -39,15 +42,16 @@ Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
     last_span_ = ages_.span_of(segments.end()[-2], segments.back());
   }
 
-  trouble_ = {};
   const std::span sealed = std::span(segments).first(segments.size() - (has_open ? 1 : 0));
   const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
-  // Only when it has to call anyway.
-  if (archive != nullptr && std::ranges::any_of(sealed, is_new)) {
-    TRY(check_some(*archive, sealed));
-  } else if (archive != nullptr && !sealed.empty() && (log_has_ended || has_unsent_blocks())) {
-    // This one goes by the size alone, so neither end reads the segment.
-    TRY(check(*archive, {sealed.back().name, sealed.back().bytes}, false));
+  if (archive != nullptr) {
+    check_is_due_ |= std::ranges::any_of(sealed, is_new);
+    // The newest copy is the first to go if the archive's disk is replaced or restored. It goes by
+    // the size alone, so neither end reads it, and only when there is a call anyway.
+    const auto newest = std::find_if_not(sealed.rbegin(), sealed.rend(), is_new);
+    if (newest != sealed.rend() && (check_is_due_ || log_has_ended || has_unsent_blocks())) {
+      TRY(copy(*archive, {newest->name, newest->bytes}, false));
+    }
   }
   // Deleting past one that has to stay leaves a gap, so that is done only for room.
   std::size_t in_turn = expired;
@@ -69,13 +73,13 @@ Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
       copied_.erase(file.name);
     }
   }
-  if (archive == nullptr || !has_open) return trouble_;
+  if (archive == nullptr || !has_open) return {};
   const log::Segment& newest = segments.back();
   TRY(send_open(*archive, newest.name));
   if (log_has_ended && !disk_.being_written(newest.name)) {
     TRY(copy(*archive, {newest.name, newest.bytes}, true));
   }
-  return trouble_;
+  return {};
 }
 
 bool Archiver::has_unsent_blocks() {
@@ -120,36 +124,25 @@ double Archiver::hours_left() {
   return free ? log::hours_left(*free, last_bytes_, last_span_) : HUGE_VAL;
 }
 
-// The newest is the first to go if the archive's disk is replaced or restored. The others take
-// turns, from a place that differs with each boot.
-Result<> Archiver::check_some(ArchiveLink& archive, std::span<const log::Segment> sealed) {
-  std::vector<io::FileInfo> due;
-  for (const log::Segment& segment : sealed) {
-    if (copied_.contains(segment.name)) due.push_back({segment.name, segment.bytes});
+Result<> Archiver::check(ArchiveLink& archive) {
+  std::vector<io::FileInfo> files = TRY(disk_.list());
+  std::erase_if(files, [&](const io::FileInfo& file) {
+    return !copied_.contains(file.name) || just_read_back_.contains(file.name);
+  });
+  const auto is_held = [&](const io::FileInfo& file) {
+    return copy(archive, file, true).map([&](Copy) { return copied_.contains(file.name); });
+  };
+  if (TRY(find_unlisted(archive, files, is_held)) && check_is_due_ && !files.empty()) {
+    // The newest, and others by turns.
+    std::set<std::size_t> due{files.size() - 1};
+    for (std::size_t i = 0; i < kChecksPerCall; ++i) due.insert(rota_.next(files));
+    for (const std::size_t index : due) {
+      if (!TRY(is_held(files[index]))) break;
+    }
   }
-  if (due.empty()) return {};
-  const io::FileInfo newest = due.back();
-  const auto last = std::ranges::find(due, last_checked_, &io::FileInfo::name);
-  const auto anywhere =
-      static_cast<std::ptrdiff_t>(static_cast<std::uint64_t>(running_) % due.size());
-  std::ranges::rotate(
-      due, last != due.end() ? last + 1 : due.begin() + (last_checked_.empty() ? anywhere : 0));
-  due.resize(std::min(due.size(), kChecksPerCall));
-  const std::string reached = due.back().name;
-  due.push_back(newest);
-  for (const io::FileInfo& file : due) {
-    if (!TRY(check(archive, file, true))) break;
-  }
-  last_checked_ = reached;
+  check_is_due_ = false;
+  ++checks_;
   return {};
-}
-
-Result<bool> Archiver::check(ArchiveLink& archive, const io::FileInfo& copied, bool must_confirm) {
-  if (TRY(copy(archive, copied, must_confirm)) != Copy::kSent) return true;
-  copied_.clear();
-  trusts_sizes_ = false;
-  ++losses_;
-  return false;
 }
 
 Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& segment,
@@ -172,7 +165,13 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
   // The archive then finds that it has it all, so nothing crosses the radio twice.
   if (segment.name == open_.name && open_.sent > 0) TRY(send_parts(archive, segment.bytes));
   Reply::Kind reply = TRY(archive.ask(offer_of(segment, *sha256)));
-  const bool was_held = reply == Reply::CONFIRMED;
+  // Before it is sent again, since nothing shows the loss after that.
+  if (reply == Reply::WANTED && copied_.contains(segment.name)) {
+    copied_.clear();
+    trusts_sizes_ = false;
+    check_is_due_ = true;
+    ++losses_;
+  }
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {
     Result<std::string> piece = disk_.read(segment.name, sent, kPieceBytes);
@@ -182,7 +181,8 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
     reply = TRY(archive.ask(request));
   }
   if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
-  return was_held ? Copy::kHeld : Copy::kSent;
+  just_read_back_.insert(segment.name);
+  return Copy::kHeld;
 }
 
 }  // namespace leash::retention

@@ -9,6 +9,7 @@
 #include "log/segment.h"
 #include "retention/ages.h"
 #include "retention/link.h"
+#include "retention/rota.h"
 
 namespace leash::retention {
 
@@ -20,19 +21,23 @@ class Archiver {
         running_(running),
         keep_(keep),
         robot_(std::move(robot)),
-        ages_(disk, running) {}
+        ages_(disk, running),
+        rota_(running) {}
 
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
-  // Blocks. A segment that cannot be read holds up no other. It also checks a few that it has
-  // copied, and if the archive has lost one, offers them all again. Last, it sends what is new
-  // in the open segment, which counts as sealed if `log_has_ended` and its writer has closed it.
+  // Blocks. A segment that cannot be read holds up no other. It then sends what is new in the open
+  // segment, which counts as sealed if `log_has_ended` and its writer has closed it. After a new
+  // segment, and at the end, it checks its copies. If the archive has lost one, it offers all
+  // again.
   Result<> run(ArchiveLink* archive, bool log_has_ended = false);
 
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
   [[nodiscard]] double hours_left();
   // How many segments have gone before their time.
   [[nodiscard]] std::uint64_t deleted_early() const { return deleted_early_; }
+  // How often it has compared its segments with the archive's.
+  [[nodiscard]] std::uint64_t checks() const { return checks_; }
   // How often the archive has been found to have lost or damaged some.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
 
@@ -40,11 +45,11 @@ class Archiver {
   static constexpr std::chrono::hours kRoomWanted{72};
 
  private:
-  enum class Copy : std::uint8_t { kSkipped, kHeld, kSent };
+  enum class Copy : std::uint8_t { kSkipped, kHeld };
 
-  Result<> check_some(ArchiveLink& archive, std::span<const log::Segment> sealed);
-  // False if the archive had lost it. Every segment is then offered again.
-  Result<bool> check(ArchiveLink& archive, const io::FileInfo& copied, bool must_confirm);
+  Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended);
+  // Asks for all copies by size, and if a check is due, for a few by checksum.
+  Result<> check(ArchiveLink& archive);
   // Skipped if the trouble is this segment's own. An error if it is the archive's.
   Result<Copy> copy(ArchiveLink& archive, const io::FileInfo& segment, bool must_confirm);
   // Brings the archive's copy of the open segment up to `bytes`. Only the archive's trouble fails
@@ -67,7 +72,10 @@ class Archiver {
     bool unwanted = false;  // The archive takes only sealed segments.
   };
   Open open_;
-  std::string last_checked_;
+  Rota rota_;
+  std::set<std::string> just_read_back_;  // By the archive, in the present run().
+  bool check_is_due_ = false;
+  std::uint64_t checks_ = 0;
   bool trusts_sizes_ = true;
   std::uint64_t losses_ = 0;
   std::uint64_t last_bytes_ = 0;

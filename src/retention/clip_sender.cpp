@@ -1,6 +1,6 @@
 #include "retention/clip_sender.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "base/try.h"
 
@@ -8,44 +8,73 @@ namespace leash::retention {
 
 Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& go_on) {
   const std::vector<log::ClipFile> clips = TRY(log::list_clips(disk_));
-  if (!clips.empty()) settled_.erase(settled_.begin(), settled_.lower_bound(clips.front().name));
-  for (const log::ClipFile& clip : clips) {
-    // One that has been closed since the listing may have grown.
-    if (settled_.contains(clip.name) || clip.bytes == 0 || disk_.being_written(clip.name) ||
-        TRY(disk_.size_of(clip.name)) != clip.bytes) {
-      continue;
+  if (!clips.empty()) states_.erase(states_.begin(), states_.lower_bound(clips.front().name));
+  while (true) {
+    for (const log::ClipFile& clip : clips) {
+      State& state = states_[clip.name];
+      const auto is_settled = [&] { return state == State::kHeld || state == State::kSkipped; };
+      // One that has been closed since the listing may have grown.
+      if (is_settled() || clip.bytes == 0 || clip.is_second_copy() ||
+          disk_.being_written(clip.name) || TRY(disk_.size_of(clip.name)) != clip.bytes) {
+        continue;
+      }
+      while (!is_settled()) {
+        if (!go_on()) return true;
+        TRY(take_step(archive, clip, state));
+      }
     }
-    for (bool done = false; !done; done = TRY(send_next_part(archive, clip))) {
-      if (!go_on()) return true;
-    }
-    settled_.insert(clip.name);
+    if (due_ == Check::kNone) return false;
+    TRY(check(archive, clips));
   }
-  return false;
 }
 
-Result<bool> ClipSender::send_next_part(ArchiveLink& archive, const log::ClipFile& clip) {
-  const auto give_up = [&](const Error& why) {
-    settled_.insert(clip.name);
+Result<> ClipSender::check(ArchiveLink& archive, std::span<const log::ClipFile> clips) {
+  std::vector<io::FileInfo> held;
+  for (const log::ClipFile& clip : clips) {
+    State& state = states_[clip.name];
+    if (state == State::kSkipped) state = State::kWanted;
+    if (state == State::kHeld && due_ == Check::kAllChecksums) state = State::kDoubted;
+    if (state == State::kHeld) held.push_back({clip.name, clip.bytes});
+  }
+  const auto doubt = [&](const io::FileInfo& file) {
+    states_[file.name] = State::kDoubted;
+    return true;
+  };
+  TRY(find_unlisted(archive, held, doubt));
+  if (due_ == Check::kOneChecksum && !held.empty()) doubt(held[rota_.next(held)]);
+  due_ = Check::kNone;
+  return {};
+}
+
+Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, State& state) {
+  const auto skip = [&](const Error& why) {
+    state = State::kSkipped;
     return why;
   };
-  Request request;
-  Offer& offer = *request.mutable_offer();
-  if (offer_.name() != clip.name) {
-    offer.set_name(clip.name);
-    offer.set_bytes(clip.bytes);
-    if (TRY(archive.ask(request)) == Reply::LISTED) return true;
-    offer.set_sha256(TRY(sha256_of(disk_, clip.name).map_error(give_up)));
-    offer_ = offer;
+  if (offer_.offer().name() != clip.name) {
+    const io::FileInfo file{clip.name, clip.bytes};
+    if (state == State::kNew) {
+      state = TRY(archive.ask(offer_of(file))) == Reply::LISTED ? State::kHeld : State::kWanted;
+      return {};
+    }
+    Request offer = offer_of(file, TRY(sha256_of(disk_, clip.name).map_error(skip)));
+    if (TRY(archive.ask(offer)) != Reply::WANTED) {
+      state = State::kHeld;
+      return {};
+    }
+    if (std::exchange(state, State::kWanted) == State::kDoubted) ++losses_;
+    offer_ = std::move(offer);
     sent_ = 0;
   }
-  offer = offer_;
-  offer.mutable_part()->set_offset(sent_);
-  offer.mutable_part()->set_bytes(
-      TRY(disk_.read(clip.name, sent_, kPieceBytes).map_error(give_up)));
+  Request request = offer_;
+  Offer::Part& part = *request.mutable_offer()->mutable_part();
+  part.set_offset(sent_);
+  part.set_bytes(TRY(disk_.read(clip.name, sent_, kPieceBytes).map_error(skip)));
   const Reply::Kind reply = TRY(archive.ask(request));
-  sent_ += offer.part().bytes().size();
+  sent_ += part.bytes().size();
   if (reply != Reply::APPENDED) offer_.Clear();
-  return reply == Reply::CONFIRMED || reply == Reply::LISTED;
+  if (reply == Reply::CONFIRMED || reply == Reply::LISTED) state = State::kHeld;
+  return {};
 }
 
 }  // namespace leash::retention

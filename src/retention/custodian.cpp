@@ -229,11 +229,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   setpriority(PRIO_PROCESS, gettid(), 19);
   Random random(static_cast<std::uint64_t>(boot_));
   bool told_early = false;
-  std::uint64_t told_losses = 0;
+  std::uint64_t told_clips = 0;
   double told_hours = -1;
   std::unique_lock lock(mutex_);
   Archiver archiver(*disk_, boot_, settings_.keep, key_.claim.identity.name);
-  ClipSender clip_sender(*disk_);
+  ClipSender clip_sender(*disk_, boot_);
   while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
     const bool is_last = phase_ == Phase::kFinishing;
@@ -242,7 +242,14 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     if (!settings_.archive.empty()) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
     }
+    const std::uint64_t checks = archiver.checks();
+    const std::uint64_t losses = archiver.losses();
     const Result<> tended = archiver.run(link.get(), is_last);
+    // Clips are checked whenever segments are.
+    using Check = ClipSender::Check;
+    if (archiver.checks() != checks)
+      clip_sender.ask_for(is_last ? Check::kSizes : Check::kOneChecksum);
+    if (archiver.losses() != losses) clip_sender.ask_for(Check::kAllChecksums);
     const bool has_more = link && !link->has_failed() && send_clips(clip_sender, *link, is_last);
     link.reset();
     if (!tended && !stop.stop_requested()) {
@@ -252,8 +259,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     if (archiver.deleted_early() > 0 && !std::exchange(told_early, true)) {
       warn("the log's disk is too small for keep_days, so archived records are deleted sooner");
     }
-    if (std::exchange(told_losses, archiver.losses()) != archiver.losses()) {
-      warn("the archive had lost records, so check its disk; this robot sends again what it has");
+    const bool lost_clips = std::exchange(told_clips, clip_sender.losses()) != clip_sender.losses();
+    if (archiver.losses() != losses || lost_clips) {
+      warn(fmt::format(
+          "the archive had lost {}, so check its disk; this robot sends again what it has",
+          archiver.losses() != losses ? "records" : "clips"));
     }
     const double hours = std::ceil(archiver.hours_left());
     if (hours <= kWarnAtHours && std::exchange(told_hours, hours) != hours) {

@@ -88,6 +88,24 @@ class TlsLink final : public ArchiveLink {
 
 }  // namespace
 
+Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> files,
+                           const std::function<Result<bool>(const io::FileInfo&)>& on_unlisted) {
+  constexpr std::size_t kFilesPerQuestion = kPieceBytes / 64;
+  if (files.empty()) return true;
+  if (files.size() <= kFilesPerQuestion) {
+    Request question = offer_of(files.front());
+    for (const io::FileInfo& file : files.subspan(1)) {
+      Offer::File& other = *question.mutable_offer()->add_others();
+      other.set_name(file.name);
+      other.set_bytes(file.bytes);
+    }
+    if (TRY(archive.ask(question)) == Reply::LISTED) return true;
+  }
+  if (files.size() == 1) return on_unlisted(files.front());
+  if (!TRY(find_unlisted(archive, files.first(files.size() / 2), on_unlisted))) return false;
+  return find_unlisted(archive, files.subspan(files.size() / 2), on_unlisted);
+}
+
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
                                        double bytes_per_s, const std::stop_token& stop) {
   return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop);

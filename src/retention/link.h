@@ -1,7 +1,9 @@
 // The robot's way to its archive.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string>
 
@@ -18,6 +20,11 @@ class ArchiveLink {
   virtual Result<Reply::Kind> ask(const Request& request) = 0;
   [[nodiscard]] virtual bool has_failed() const { return false; }
 };
+
+// Calls `on_unlisted` for each of `files` that the archive does not list at that size, until that
+// returns false. One question covers hundreds of files, if none is amiss.
+Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> files,
+                           const std::function<Result<bool>(const io::FileInfo&)>& on_unlisted);
 
 // Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,

@@ -23,6 +23,14 @@ std::string open_variant_of(std::string_view name) {
 
 }  // namespace
 
+Request offer_of(const io::FileInfo& file, const std::string& sha256) {
+  Request request;
+  request.mutable_offer()->set_name(file.name);
+  request.mutable_offer()->set_bytes(file.bytes);
+  request.mutable_offer()->set_sha256(sha256);
+  return request;
+}
+
 Result<> check_segment(const io::FileInfo& file) {
   const std::optional<log::Segment> segment = log::parse_segment(file);
   // A folder that an archive gave back has the open ones too.

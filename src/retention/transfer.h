@@ -15,6 +15,9 @@ inline constexpr std::size_t kPieceBytes = 16'000;
 inline constexpr std::size_t kMaxMessageBytes = 64 * 1024;
 inline constexpr std::uint64_t kMaxSegmentBytes = 64 << 20;
 
+// With no checksum, it is only a question.
+Request offer_of(const io::FileInfo& file, const std::string& sha256 = {});
+
 // Whether an archive takes a file of this name and size.
 Result<> check_segment(const io::FileInfo& file);
 

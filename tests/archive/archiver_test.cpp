@@ -343,6 +343,42 @@ TEST_F(RunningRobot, RefillsAnArchiveAtItsNextCallOrAtItsExit) {
   EXPECT_EQ(archiver.losses(), 2);
 }
 
+TEST_F(RunningRobot, RefillsAnArchiveWhicheverReplyIsLost) {
+  for (int replies = 0; replies < 8; ++replies) {
+    for (const auto& [name, bytes] : files_of(archive)) ASSERT_TRUE(archive.remove(name));
+    drive.run(61s);
+    DirectLink dropped(archive);
+    dropped.replies_left = replies;
+    ASSERT_FALSE(archiver.run(&dropped));
+    DirectLink link(archive);
+    ASSERT_TRUE(archiver.run(&link));
+    EXPECT_TRUE(all_is_archived()) << replies;
+    EXPECT_EQ(archiver.losses(), replies + 1);
+  }
+}
+
+TEST_F(RunningRobot, FindsAnySegmentThatTheArchiveLacksAtItsExit) {
+  for (std::uint64_t number = 1; number <= 5; ++number) {
+    ASSERT_TRUE(archive.remove(log::segment_name(number, kRunning)));
+    DirectLink link(archive);
+    ASSERT_TRUE(archiver.run(&link, true));
+    EXPECT_TRUE(all_is_archived());
+    EXPECT_EQ(archiver.losses(), number);
+  }
+}
+
+TEST(Archiving, ChecksCopiesInTheFirstCallOfABoot) {
+  Site site;
+  ASSERT_TRUE(site.run(24h));
+  const std::string& sound = five_boots().at(name_of(2));
+  put(site.archive, name_of(2), std::string(sound.size(), 'x'));
+  DirectLink link(site.archive);
+  Archiver restarted(site.robot, kRunning, 24h);
+  ASSERT_TRUE(restarted.run(&link));
+  EXPECT_EQ(restarted.losses(), 1);
+  EXPECT_EQ(std::ranges::count(files_of(site.archive), sound, &Files::value_type::second), 1);
+}
+
 TEST_F(RunningRobot, FindsACopyThatWasZeroedLongBeforeItsOwnIsDue) {
   const std::string name = log::segment_name(3, kRunning);
   put(archive, name, std::string(files_of(archive).at(name).size(), '\0'));
@@ -478,6 +514,9 @@ TEST(Intake, RefusesWhatNoRobotWouldSend) {
   EXPECT_FALSE(DirectLink(disk).ask(offer("../" + name_of(1), 5)));
   EXPECT_FALSE(DirectLink(disk).ask(offer(name_of(1) + "/../../" + name_of(1), 5)));
   EXPECT_FALSE(DirectLink(disk).ask(offer(name_of(1), kMaxSegmentBytes + 1)));
+  Request question = retention::offer_of({name_of(1), 5});
+  question.mutable_offer()->add_others()->set_name("../" + name_of(1));
+  EXPECT_FALSE(DirectLink(disk).ask(question));
   DirectLink link(disk);
   EXPECT_EQ(link.ask(offer(name_of(1), 4)), Reply::WANTED);
   EXPECT_FALSE(link.ask(piece));

@@ -261,5 +261,42 @@ TEST_F(Clips, ReachTheArchiveWholeOverManyShortCallsAndPowerCuts) {
   }
 }
 
+// False if every call failed.
+bool send_all(ClipSender& sender, io::Disk& archive) {
+  Random random(1);
+  for (int call = 0; call < 100; ++call) {
+    ClipLink link(archive, random);
+    if (sender.run(link, [] { return true; })) return true;
+  }
+  return false;
+}
+
+TEST_F(Clips, AreSentAgainIfTheArchiveHasLostOrDamagedThem) {
+  boot();
+  ASSERT_TRUE(mark());
+  film(20s, 500);
+  const std::string name = log::list_clips(card_).value().at(0).name;
+  const std::string whole = log::rig::files_of(card_).at(name);
+  for (const bool restarts : {false, true}) {
+    for (const std::string& left :
+         {std::string(), whole.substr(0, 5000), std::string(whole.size(), 'x')}) {
+      io::MemoryDisk archive;
+      std::optional<ClipSender> sender(card_);
+      ASSERT_TRUE(send_all(*sender, archive));
+      ASSERT_TRUE(archive.remove(name));
+      if (!left.empty()) log::rig::put(archive, name, left);
+      if (restarts) sender.emplace(card_);
+      for (int check = 0; check < 2; ++check) {
+        sender->ask_for(ClipSender::Check::kOneChecksum);
+        ASSERT_TRUE(send_all(*sender, archive));
+      }
+      EXPECT_THAT(log::ImageIndex::make(archive).value().between(WallTime::min(), WallTime::max()),
+                  SizeIs(10s / kFramePeriod));
+      EXPECT_TRUE(log::rig::files_of(archive).at(name) == (left.empty() ? whole : left));
+      EXPECT_EQ(sender->losses(), !restarts || left.size() == whole.size());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace leash::retention

@@ -33,10 +33,19 @@ std::optional<ClipFile> parse_clip(const io::FileInfo& file) {
   return ClipFile{file.name, file.bytes, number, WallTime(std::chrono::seconds(unix_s))};
 }
 
+std::string second_copy_name(std::string clip, std::string_view digest) {
+  return clip.insert(clip.rfind('.'), fmt::format("~{}", digest));
+}
+
 Result<std::vector<ClipFile>> list_clips(io::Disk& disk) {
   std::vector<ClipFile> clips;
   for (const io::FileInfo& file : TRY(disk.list())) {
-    if (std::optional<ClipFile> clip = parse_clip(file)) clips.push_back(*std::move(clip));
+    std::string name = file.name;
+    if (const std::size_t variant = name.find('~'); variant != std::string::npos) {
+      name.erase(variant, name.find('.', variant) - variant);
+    }
+    if (const auto clip = parse_clip({name, file.bytes}))
+      clips.emplace_back(*clip).name = file.name;
   }
   return clips;
 }

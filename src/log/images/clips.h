@@ -27,6 +27,8 @@ struct ClipFile {
   std::uint64_t number = 0;  // Rises in a robot's folder.
   WallTime made;             // To the second.
 
+  // An archive keeps one if the robot's file differs from the first.
+  [[nodiscard]] bool is_second_copy() const { return name.find('~') != std::string::npos; }
   // By its name alone, with room for a slow disk.
   [[nodiscard]] bool may_overlap(WallTime from, WallTime to) const {
     return made + 10 * kLongestClipFile >= from && made - 10 * kLongestClipFile <= to;
@@ -35,7 +37,8 @@ struct ClipFile {
 
 // Only for a name such as a robot gives: 0000000003-3f9a0c51d2e8b674-1893456000.leashclip.
 std::optional<ClipFile> parse_clip(const io::FileInfo& file);
-// By number.
+std::string second_copy_name(std::string clip, std::string_view digest);
+// By number, with second copies.
 Result<std::vector<ClipFile>> list_clips(io::Disk& disk);
 
 // The clips' files on a robot. The oldest give way to new ones, and all give way to the log.
