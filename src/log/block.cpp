@@ -78,18 +78,27 @@ Result<std::optional<Block>> BlockScanner::next() {
     const std::size_t zeros = std::min(unread_.find_first_not_of('\0'), unread_.size());
     unread_.remove_prefix(zeros);
     offset_ += zeros;
-    if (unread_.empty() && at_end_) return std::nullopt;
+    if (unread_.empty() && at_end_) {
+      if (bad_sector_) return tl::unexpected(*bad_sector_);
+      return std::nullopt;
+    }
     const std::string_view stuffed = unread_.substr(0, unread_.find('\0'));
     if (stuffed.size() < unread_.size() || at_end_ || stuffed.size() > kMaxBlockBytes) {
       unread_.remove_prefix(stuffed.size());
       offset_ += stuffed.size();
-      return Block{offset_ - stuffed.size(), stuffed.size(), decode(stuffed, decoded_)};
+      const Block block{offset_ - stuffed.size(), stuffed.size(), decode(stuffed, decoded_)};
+      if (block.payload && block.offset > bad_offset_) bad_sector_.reset();
+      return block;
     }
     const std::size_t wanted =
         std::max(buffer_.empty() ? kFirstReadBytes : kReadBytes, unread_.size());
-    const std::string more = TRY(read_file(disk_, name_, offset_ + unread_.size(), wanted));
-    at_end_ = more.size() < wanted;
-    buffer_ = std::string(unread_) + more;
+    const Salvaged more = TRY(salvage(disk_, name_, offset_ + unread_.size(), wanted));
+    if (more.bad_sector) {
+      bad_sector_ = more.bad_sector;
+      bad_offset_ = more.bad_offset;
+    }
+    at_end_ = more.bytes.size() < wanted;
+    buffer_ = std::string(unread_) + more.bytes;
     unread_ = buffer_;
   }
 }

@@ -28,7 +28,8 @@ class BlockScanner {
  public:
   BlockScanner(io::Disk& disk, std::string name, std::uint64_t offset);
 
-  // Nothing at the end of the file.
+  // Nothing at the end of the file. A bad sector is a gap between blocks. If no intact block
+  // follows it, the end is an error, since the gap would pass for a torn tail.
   Result<std::optional<Block>> next();
 
  private:
@@ -39,6 +40,8 @@ class BlockScanner {
   std::string_view unread_;
   bool at_end_ = false;
   std::string decoded_;
+  std::optional<Error> bad_sector_;
+  std::uint64_t bad_offset_ = 0;
 };
 
 }  // namespace leash::log

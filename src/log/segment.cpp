@@ -53,6 +53,28 @@ Result<std::string> read_file(io::Disk& disk, std::string name, std::uint64_t of
   return disk.read(name.erase(name.find(open_suffix()), open_suffix().size()), offset, bytes);
 }
 
+Result<Salvaged> salvage(io::Disk& disk, const std::string& name, std::uint64_t offset,
+                         std::size_t bytes) {
+  constexpr std::uint64_t kSectorBytes = 4096;
+  Result<std::string> whole = read_file(disk, name, offset, bytes);
+  if (whole) return Salvaged{*std::move(whole)};
+  const std::optional<std::uint64_t> size = TRY(disk.size_of(name));
+  if (!size) return tl::unexpected(whole.error());
+  Salvaged read;
+  for (const std::uint64_t end = std::min(*size, offset + bytes); offset < end;) {
+    const std::size_t part = std::min(end - offset, kSectorBytes - offset % kSectorBytes);
+    const Result<std::string> sector = disk.read(name, offset, part);
+    if (!sector) {
+      TRY(disk.read(name, 0, 0));
+      read.bad_sector = sector.error();
+      read.bad_offset = offset;
+    }
+    read.bytes += sector.value_or(std::string(part, '\0'));
+    offset += part;
+  }
+  return read;
+}
+
 Result<std::vector<Segment>> list_segments(io::Disk& disk) {
   std::vector<Segment> segments;
   for (const io::FileInfo& file : TRY(disk.list())) {

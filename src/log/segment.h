@@ -64,6 +64,15 @@ bool is_open_copy(std::string_view name);
 Result<std::string> read_file(io::Disk& disk, std::string name, std::uint64_t offset,
                               std::size_t bytes);
 
+struct Salvaged {
+  std::string bytes;
+  std::optional<Error> bad_sector;  // The last, if any.
+  std::uint64_t bad_offset = 0;     // Of that one, in the file.
+};
+// As read_file(), with zeros for each sector that cannot be read. Fails if the file does not open.
+Result<Salvaged> salvage(io::Disk& disk, const std::string& name, std::uint64_t offset,
+                         std::size_t bytes);
+
 // By number, with each boot's together. Other files are left out. After a restore or a new disk
 // that is not the order of time, which list_history() gives.
 Result<std::vector<Segment>> list_segments(io::Disk& disk);

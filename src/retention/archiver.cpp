@@ -45,11 +45,11 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   const std::span sealed = std::span(segments).first(segments.size() - (has_open ? 1 : 0));
   const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
   if (archive != nullptr) {
-    check_is_due_ |= std::ranges::any_of(sealed, is_new);
+    const bool has_new = std::ranges::any_of(sealed, is_new);
     // The newest copy is the first to go if the archive's disk is replaced or restored. It goes by
     // the size alone, so neither end reads it, and only when there is a call anyway.
     const auto newest = std::find_if_not(sealed.rbegin(), sealed.rend(), is_new);
-    if (newest != sealed.rend() && (check_is_due_ || log_has_ended || has_unsent_blocks())) {
+    if (newest != sealed.rend() && (has_new || log_has_ended || has_unsent_blocks())) {
       TRY(copy(*archive, {newest->name, newest->bytes}, false));
     }
   }
@@ -61,11 +61,12 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
                       (i < in_turn || (archive != nullptr && hours_left() < kRoomWanted.count()));
     for (const io::FileInfo& file : segment.files()) {
       if (archive != nullptr && (goes || !copied_.contains(file.name))) {
-        if (TRY(copy(*archive, file, goes || !trusts_sizes_)) == Copy::kSkipped) {
+        const Copy made = TRY(copy(*archive, file, goes || !trusts_sizes_));
+        if (made != Copy::kSkipped) check_is_due_ |= copied_.insert(file.name).second;
+        if (made != Copy::kHeld) {
           in_turn = 0;
           continue;
         }
-        copied_.insert(file.name);
       }
       if (!goes) continue;
       if (i >= expired) ++deleted_early_;
@@ -160,29 +161,33 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
         {fmt::format("it is of the robot {}, so move it to that one's folder in the archive",
                      in_quotes(owner))});
   }
-  const Result<std::string> sha256 = sha256_of(disk_, segment.name);
-  if (!sha256) return skip(segment.name, sha256.error());
+  const Result<Checksum> checksum = checksum_of(disk_, segment.name);
+  if (!checksum) return skip(segment.name, checksum.error());
+  if (const std::optional<Error>& why = checksum->bad_sector) {
+    trouble_ = fail("{} has a bad sector: {}", segment.name, why->message);
+    // The archive may have it from before the sector went bad.
+    if (TRY(archive.ask(offer_of(segment))) == Reply::LISTED) return Copy::kSalvaged;
+  }
   // The archive then finds that it has it all, so nothing crosses the radio twice.
   if (segment.name == open_.name && open_.sent > 0) TRY(send_parts(archive, segment.bytes));
-  Reply::Kind reply = TRY(archive.ask(offer_of(segment, *sha256)));
+  Reply::Kind reply = TRY(archive.ask(offer_of(segment, checksum->sha256)));
   // Before it is sent again, since nothing shows the loss after that.
   if (reply == Reply::WANTED && copied_.contains(segment.name)) {
     copied_.clear();
     trusts_sizes_ = false;
-    check_is_due_ = true;
     ++losses_;
   }
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {
-    Result<std::string> piece = disk_.read(segment.name, sent, kPieceBytes);
+    Result<log::Salvaged> piece = log::salvage(disk_, segment.name, sent, kPieceBytes);
     if (!piece) return skip(segment.name, piece.error());
     Request request;
-    *request.mutable_piece() = *std::move(piece);
+    *request.mutable_piece() = std::move(piece->bytes);
     reply = TRY(archive.ask(request));
   }
   if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
   just_read_back_.insert(segment.name);
-  return Copy::kHeld;
+  return checksum->bad_sector ? Copy::kSalvaged : Copy::kHeld;
 }
 
 }  // namespace leash::retention

@@ -45,7 +45,8 @@ class Archiver {
   static constexpr std::chrono::hours kRoomWanted{72};
 
  private:
-  enum class Copy : std::uint8_t { kSkipped, kHeld };
+  // One with a bad sector is salvaged. It stays, since that sector may yet be read.
+  enum class Copy : std::uint8_t { kSkipped, kSalvaged, kHeld };
 
   Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended);
   // Asks for all copies by size, and if a check is due, for a few by checksum.

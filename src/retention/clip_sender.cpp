@@ -57,8 +57,10 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
       state = TRY(archive.ask(offer_of(file))) == Reply::LISTED ? State::kHeld : State::kWanted;
       return {};
     }
-    Request offer = offer_of(file, TRY(sha256_of(disk_, clip.name).map_error(skip)));
-    if (TRY(archive.ask(offer)) != Reply::WANTED) {
+    const Checksum checksum = TRY(checksum_of(disk_, clip.name).map_error(skip));
+    Request offer = offer_of(file, checksum.sha256);
+    // The archive may have it from before a sector went bad.
+    if (TRY(archive.ask(checksum.bad_sector ? offer_of(file) : offer)) != Reply::WANTED) {
       state = State::kHeld;
       return {};
     }
@@ -69,7 +71,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
   Request request = offer_;
   Offer::Part& part = *request.mutable_offer()->mutable_part();
   part.set_offset(sent_);
-  part.set_bytes(TRY(disk_.read(clip.name, sent_, kPieceBytes).map_error(skip)));
+  part.set_bytes(TRY(log::salvage(disk_, clip.name, sent_, kPieceBytes).map_error(skip)).bytes);
   const Reply::Kind reply = TRY(archive.ask(request));
   sent_ += part.bytes().size();
   if (reply != Reply::APPENDED) offer_.Clear();

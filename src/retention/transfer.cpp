@@ -45,19 +45,28 @@ Result<> check_segment(const io::FileInfo& file) {
 }
 
 Result<std::string> sha256_of(io::Disk& disk, const std::string& name) {
+  const Checksum checksum = TRY(checksum_of(disk, name));
+  if (checksum.bad_sector) return tl::unexpected(*checksum.bad_sector);
+  return checksum.sha256;
+}
+
+Result<Checksum> checksum_of(io::Disk& disk, const std::string& name) {
   constexpr std::size_t kReadBytes = 64 * 1024;
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(),
                                                                      EVP_MD_CTX_free);
   bool ok = hash && EVP_DigestInit(hash.get(), EVP_sha256()) == 1;
+  std::optional<Error> bad_sector;
   for (std::uint64_t offset = 0; ok; offset += kReadBytes) {
-    const std::string bytes = TRY(disk.read(name, offset, kReadBytes));
+    const log::Salvaged read = TRY(log::salvage(disk, name, offset, kReadBytes));
+    if (read.bad_sector) bad_sector = read.bad_sector;
+    const std::string& bytes = read.bytes;
     ok = EVP_DigestUpdate(hash.get(), bytes.data(), bytes.size()) == 1;
     if (bytes.size() < kReadBytes) break;
   }
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   auto* const out = reinterpret_cast<unsigned char*>(digest.data());
   if (!ok || EVP_DigestFinal(hash.get(), out, nullptr) != 1) return fail("SHA-256 failed");
-  return digest;
+  return Checksum{digest, bad_sector};
 }
 
 }  // namespace leash::retention

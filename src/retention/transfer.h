@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "io/disk/disk.h"
@@ -21,6 +22,13 @@ Request offer_of(const io::FileInfo& file, const std::string& sha256 = {});
 // Whether an archive takes a file of this name and size.
 Result<> check_segment(const io::FileInfo& file);
 
+// Of a file as log::salvage() gives it.
+struct Checksum {
+  std::string sha256;
+  std::optional<Error> bad_sector;
+};
+Result<Checksum> checksum_of(io::Disk& disk, const std::string& name);
+// Fails at a bad sector.
 Result<std::string> sha256_of(io::Disk& disk, const std::string& name);
 
 }  // namespace leash::retention

@@ -178,6 +178,17 @@ TEST(Archiving, KeepsDamagedAndEmptySegmentsAndSaysSo) {
   EXPECT_THAT(site.link->warnings, ElementsAre(HasSubstr("came damaged")));
 }
 
+TEST(Archiving, SendsAllButABadSectorAndKeepsThatSegment) {
+  Site site;
+  site.robot.unreadable = name_of(1);
+  site.robot.bad_sector = 4096;
+  EXPECT_THAT(site.run().error().message, HasSubstr("bad sector"));
+  std::string zeroed = five_boots().at(name_of(1));
+  EXPECT_TRUE(files_of(site.archive)[name_of(1)] == zeroed.replace(4096, 4096, 4096, '\0'));
+  site.robot.unreadable.clear();
+  EXPECT_TRUE(files_of(site.robot) == five_boots());
+}
+
 TEST(Archiving, GoesOnPastAFileThatItCannotSend) {
   Site site;
   const std::string odd = log::segment_name(1, BootId{1}, "copy");

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "log/block.h"
+#include "log/read/copy.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 #include "replayed.h"
@@ -64,6 +65,28 @@ class Damaged : public testing::Test {
   std::string first_bytes;
   std::vector<Placed> blocks;
 };
+
+TEST_F(Damaged, ByABadSectorNoMoreThanByItsZeros) {
+  record(120s);
+  ASSERT_GT(driven_ticks(drive), 0);
+  ASSERT_GT(first_bytes.size(), 3 * 4096);
+  for (std::size_t at = 0; at < first_bytes.size(); at += 4096) {
+    SCOPED_TRACE(at);
+    rig::FlakyDisk card;
+    for (const auto& [name, bytes] : files) rig::put(card, name, bytes);
+    card.unreadable = first_name;
+    card.bad_sector = at;
+    std::string zeroed = first_bytes;
+    zeroed.replace(at, 4096, 4096, '\0').resize(first_bytes.size());
+    rig::put(disk, first_name, zeroed);
+    const Replayed log(card);
+    EXPECT_TRUE(log.records == Replayed(disk).records);
+    EXPECT_FALSE(log.damage.empty());
+    io::MemoryDisk copy;
+    EXPECT_FALSE(copy_log(card, copy));
+    EXPECT_TRUE(rig::files_of(copy).at(first_name) == zeroed);
+  }
+}
 
 TEST_F(Damaged, ByAFlippedBitInAnyByte) {
   record(3s);

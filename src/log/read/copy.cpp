@@ -20,14 +20,19 @@ Result<> copy_file(io::Disk& from, io::Disk& to, const std::string& name) {
     left = read_intact_bytes(from, name).map([](auto bytes) { return bytes + 1; }).value_or(left);
   }
   const std::unique_ptr<io::File> file = TRY(to.create(name));
+  Result<> intact;
   for (std::uint64_t offset = 0; left > 0; offset += kCopiedAtOnce) {
-    const Result<std::string> bytes = read_file(from, name, offset, std::min(left, kCopiedAtOnce));
+    const Result<Salvaged> read = salvage(from, name, offset, std::min(left, kCopiedAtOnce));
     // The oldest segments and images go all the time.
-    if (!bytes && !TRY(from.size_of(name))) return to.remove(name);
-    TRY(bytes.and_then([&](const std::string& read) { return file->append(read); }));
-    left = bytes->size() < kCopiedAtOnce ? 0 : left - kCopiedAtOnce;
+    if (!read) return TRY(from.size_of(name)) ? tl::unexpected(read.error()) : to.remove(name);
+    if (const std::optional<Error>& why = read->bad_sector) {
+      intact = fail("{}; that file's copy has all but its bad sectors", why->message);
+    }
+    TRY(file->append(read->bytes));
+    left = read->bytes.size() < kCopiedAtOnce ? 0 : left - kCopiedAtOnce;
   }
-  return file->sync();
+  TRY(file->sync());
+  return intact;
 }
 
 }  // namespace

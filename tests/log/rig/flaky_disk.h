@@ -42,13 +42,16 @@ class FlakyDisk : public io::Disk {
   Result<std::vector<io::FileInfo>> list() override { return memory.list(); }
   Result<std::string> read(const std::string& name, std::uint64_t offset,
                            std::size_t bytes) override {
-    if (name == unreadable) return leash::fail("cannot read {}: a bad sector", name);
+    const bool is_hit =
+        !bad_sector || (offset < *bad_sector + 4096 && offset + bytes > *bad_sector);
+    if (name == unreadable && is_hit) return leash::fail("cannot read {}: a bad sector", name);
     return memory.read(name, offset, bytes);
   }
   Result<std::uint64_t> free_bytes() override { return memory.free_bytes(); }
 
   io::MemoryDisk memory;
-  std::string unreadable;  // A file's name.
+  std::string unreadable;                   // A file's name.
+  std::optional<std::uint64_t> bad_sector;  // Where, if the rest of that file can be read.
 
  private:
   class FlakyFile final : public io::File {
