@@ -32,7 +32,10 @@ Clipper::Clipper(io::Disk& disk, BootId boot, ClipSettings settings, Instant now
     : settings_(settings),
       boot_(boot),
       shelf_(disk, boot, settings.disk_bytes),
-      budget_(disk, settings.bytes_a_day, now, wall) {}
+      budget_(disk, settings.bytes_a_day, now, wall) {
+  // What came before an incident must leave room on the disk for what comes after.
+  settings_.memory_bytes = std::min(settings.memory_bytes, settings.disk_bytes / 2);
+}
 
 void Clipper::add(Shot shot) {
   for (std::size_t i = 0; i < shot.raws.size(); ++i) {
@@ -75,6 +78,11 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   budget_.tend(now, wall, ending);
   // Readers go by the time in a file's name, so a clock that is set also starts a new one.
   const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
+  if (!is_aged && !incidents_.empty()) incident_bytes_ = 0;
+  if (!file_ && owes_a_frame() && incident_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
+    until_ = Instant::min();
+    return fail("it has filled clips_mb, and so ends early; raise clips_mb");
+  }
   std::string blocks = is_aged ? "" : take_blocks();
   const bool is_over =
       is_aged || (!owes_a_frame() && (ending || now - kLastFrameComesWithin > until_));
@@ -92,6 +100,7 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   const Result<> written = write(now, wall, blocks);
   if (closes && written) budget_.sync();
   if (closes || !written) {
+    if (file_) incident_bytes_ += std::max(file_bytes_, log::kLeastClipCost);
     file_.reset();
     file_bytes_ = goal_in_file_ = 0;
   }

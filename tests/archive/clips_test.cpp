@@ -205,6 +205,21 @@ TEST_F(Clips, GiveWayToNewerOnesAndToTheLog) {
   EXPECT_THAT(log::rig::files_of(card_), testing::ElementsAre(testing::Key(kClipBudgetName)));
 }
 
+TEST_F(Clips, OneThatOutgrowsTheShelfKeepsTheFramesNearestItsIncident) {
+  settings_.disk_bytes = log::kMinClipsBytes;
+  boot();
+  for (const Duration marked : {30s, 80s}) {
+    film(30s, 65'000);
+    ASSERT_TRUE(mark());
+    film(20s, 65'000);
+    const std::vector<std::uint64_t> frames = kept();
+    for (Duration time = marked - 2s; time <= marked + 1s; time += kFramePeriod) {
+      ASSERT_THAT(frames, testing::Contains(time / kFramePeriod));
+    }
+    EXPECT_LE(bytes_on_card(), log::kMinClipsBytes);
+  }
+}
+
 TEST_F(Clips, AFailedWriteLosesOnlyItsOwnFrames) {
   boot();
   film(30s);

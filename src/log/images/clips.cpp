@@ -10,8 +10,6 @@ namespace {
 
 // Several hours of records.
 constexpr std::uint64_t kRoomForLog = 32'000'000;
-// So that the folder holds a bounded number of them.
-constexpr std::uint64_t kLeastClipCost = 256'000;
 
 std::string clip_name(std::uint64_t number, std::uint64_t boot, std::uint32_t unix_s) {
   return fmt::format("{:010}-{:016x}-{:010}.leashclip", number, boot, unix_s);

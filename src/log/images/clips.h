@@ -16,6 +16,8 @@ namespace leash::log {
 
 inline constexpr std::uint64_t kMinClipsBytes = 8'000'000;
 inline constexpr std::uint64_t kMaxClipFileBytes = 32'000'000;
+// What a file counts for at least, so that the folder holds a bounded number of them.
+inline constexpr std::uint64_t kLeastClipCost = 256'000;
 // A file is closed so long after it was made. A clip that goes on takes another.
 inline constexpr Duration kLongestClipFile = 60s;
 // In an archive, the clip that is on its way.
