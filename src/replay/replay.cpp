@@ -85,8 +85,7 @@ Replay::Replay(const models::Config& config, std::ostream* table) : config_(conf
 }
 
 Result<> Replay::add_robot(io::Disk& disk, log::Window window) {
-  const std::string robot = TRY(log::name_of_robot(disk));
-  return log::for_each_frame(disk, window, std::bind_front(&Replay::take, this, robot))
+  return log::for_each_frame(disk, window, std::bind_front(&Replay::take, this))
       .map([this](const log::Findings& found) { findings_.add(found); });
 }
 
@@ -123,7 +122,7 @@ Result<wire::Plan> Replay::plan_for(const log::KeptFrame& frame) {
   return plan;
 }
 
-Result<> Replay::take(const std::string& robot, const log::KeptFrame& frame) {
+Result<> Replay::take(const log::KeptFrame& frame) {
   if (frame.plan == nullptr) return {};
   if (!frame.image.has_request()) {
     ++too_old_;
@@ -133,8 +132,9 @@ Result<> Replay::take(const std::string& robot, const log::KeptFrame& frame) {
   if (!replayed_.emplace(frame.image.boot(), frame.image.frame()).second) return {};
   TRY(connect());
   const log::Schedule& logged = *frame.plan;
-  const std::string which = fmt::format("frame {} of {} at {}", frame.image.frame(),
-                                        log::printable(robot), log::local_text(frame.captured));
+  const std::string which =
+      fmt::format("frame {} of {} at {}", frame.image.frame(), log::printable(frame.robot),
+                  log::local_text(frame.captured));
   logged_versions_.insert(log::printable(logged.model_version()));
   const bool was_done = wire::says_done(logged.named());
   std::string cells;
@@ -154,8 +154,9 @@ Result<> Replay::take(const std::string& robot, const log::KeptFrame& frame) {
     cells = fmt::format(",,,,{:d},,{}", was_done, csv_text(plan.error().message));
   }
   if (table_ == nullptr) return {};
-  fmt::print(*table_, "{},{},{:016x},{},{},{}\n", log::utc_text(frame.captured), csv_text(robot),
-             frame.image.boot(), frame.image.frame(), csv_text(logged.model_version()), cells);
+  fmt::print(*table_, "{},{},{:016x},{},{},{}\n", log::utc_text(frame.captured),
+             csv_text(frame.robot), frame.image.boot(), frame.image.frame(),
+             csv_text(logged.model_version()), cells);
   return {};
 }
 

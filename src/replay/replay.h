@@ -37,7 +37,7 @@ class Replay {
   Result<> connect();
   Result<wire::ModelOutput> ask(const wire::Observation& observation);
   Result<wire::Plan> plan_for(const log::KeptFrame& frame);
-  Result<> take(const std::string& robot, const log::KeptFrame& frame);
+  Result<> take(const log::KeptFrame& frame);
 
   const models::Config& config_;
   std::ostream* table_;

@@ -2,13 +2,16 @@
 
 #include <utility>
 
+#include "base/quotes.h"
 #include "base/try.h"
+#include "log/images/images.h"
 
 namespace leash::retention {
 
 Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& go_on) {
   const std::vector<log::ClipFile> clips = TRY(log::list_clips(disk_));
   if (!clips.empty()) states_.erase(states_.begin(), states_.lower_bound(clips.front().name));
+  Result<> trouble;  // A file's own.
   while (true) {
     for (const log::ClipFile& clip : clips) {
       State& state = states_[clip.name];
@@ -20,10 +23,12 @@ Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& 
       }
       while (!is_settled()) {
         if (!go_on()) return true;
-        TRY(take_step(archive, clip, state));
+        const Result<> taken = take_step(archive, clip, state);
+        if (state != State::kSkipped) TRY(taken);
+        if (!taken) trouble = taken;
       }
     }
-    if (due_ == Check::kNone) return false;
+    if (due_ == Check::kNone) return trouble.map([] { return false; });
     TRY(check(archive, clips));
   }
 }
@@ -46,6 +51,16 @@ Result<> ClipSender::check(ArchiveLink& archive, std::span<const log::ClipFile> 
   return {};
 }
 
+// The archive files a clip under the name in this robot's key.
+Result<> ClipSender::check_owner(const log::ClipFile& clip) {
+  log::Owners owners = TRY(log::Owners::make(disk_));
+  const std::string owner = log::owner_of(disk_, clip, owners);
+  if (robot_.empty() || owner == robot_) return {};
+  return fail(
+      "{} is of {}, so move it to that one's folder in the archive", clip.name,
+      owner.empty() ? "a robot that no segment here names" : "the robot " + in_quotes(owner));
+}
+
 Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, State& state) {
   const auto skip = [&](const Error& why) {
     state = State::kSkipped;
@@ -57,6 +72,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
       state = TRY(archive.ask(offer_of(file))) == Reply::LISTED ? State::kHeld : State::kWanted;
       return {};
     }
+    TRY(check_owner(clip).map_error(skip));
     const Checksum checksum = TRY(checksum_of(disk_, clip.name).map_error(skip));
     Request offer = offer_of(file, checksum.sha256);
     // The archive may have it from before a sector went bad.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "log/images/clips.h"
 #include "retention/link.h"
@@ -17,7 +18,9 @@ class ClipSender {
   // How far the archive is made to show that it still has what it took. Each includes the last.
   enum class Check : std::uint8_t { kNone, kSizes, kOneChecksum, kAllChecksums };
 
-  explicit ClipSender(io::Disk& disk, BootId running = {}) : disk_(disk), rota_(running) {}
+  // Given `robot`, it sends only the clips that are known to be that one's.
+  explicit ClipSender(io::Disk& disk, BootId running = {}, std::string robot = {})
+      : disk_(disk), robot_(std::move(robot)), rota_(running) {}
 
   // For the next run() that reaches the archive.
   void ask_for(Check check) { due_ = std::max(due_, check); }
@@ -33,9 +36,11 @@ class ClipSender {
   enum class State : std::uint8_t { kNew, kWanted, kHeld, kDoubted, kSkipped };
 
   Result<> check(ArchiveLink& archive, std::span<const log::ClipFile> clips);
+  Result<> check_owner(const log::ClipFile& clip);
   Result<> take_step(ArchiveLink& archive, const log::ClipFile& clip, State& state);
 
   io::Disk& disk_;
+  std::string robot_;
   Rota rota_;
   std::map<std::string, State> states_;
   Check due_ = Check::kNone;

@@ -67,6 +67,7 @@ Result<> Clipper::begin(const Incident& incident) {
   log::Image note;
   note.set_boot(static_cast<std::uint64_t>(boot_));
   note.set_unix_us(incident.wall.time_since_epoch().count());
+  note.set_robot(incident.robot);
   note.set_incident(incident.what);
   if (incidents_.size() < kMostIncidentBytes) incidents_ += block_of(note);
   return {};

@@ -38,6 +38,7 @@ struct Incident {
   WallTime wall;
   std::string what;
   bool is_mark = false;  // Half of the budget is kept for these, so that routine stops leave some.
+  std::string robot;
 };
 
 // One thread uses it. It reads no clock.

@@ -126,7 +126,7 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
     if (owner.empty()) continue;
     return fail(
         "{} holds the log of the robot {}, and the key is that of {}; move its .leashlog files "
-        "to the first one's folder in the archive",
+        "and clips to the first one's folder in the archive",
         folder.string(), in_quotes(owner), in_quotes(key.claim.identity.name));
   }
   return disk;
@@ -136,6 +136,7 @@ Custodian::Custodian(std::shared_ptr<io::Disk> disk, BootId boot, CustodySetting
                      io::NodeKey key, io::Warn warn)
     : disk_(std::move(disk)),
       boot_(boot),
+      robot_(key.claim.identity.name),
       settings_(std::move(settings)),
       key_(std::move(key)),
       warnings_(std::move(warn)),
@@ -173,6 +174,7 @@ void Custodian::finish() {
 
 void Custodian::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
+  image.set_robot(robot_);
   const std::lock_guard lock(images_->mutex);
   if (images_->waiting.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
   images_->waiting.push_back(std::move(image));
@@ -181,10 +183,12 @@ void Custodian::keep_image(log::Image image) {
 
 void Custodian::film(Shot shot) {
   if (shot.short_of_air) air_short_until_ = shot.captured + kAirStaysShort;
+  shot.image.set_robot(robot_);
   if (clips_) clips_->add(std::move(shot));
 }
 
 void Custodian::keep_clip(Incident incident) {
+  incident.robot = robot_;
   if (clips_) clips_->begin(std::move(incident));
 }
 
@@ -232,8 +236,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   std::uint64_t told_clips = 0;
   double told_hours = -1;
   std::unique_lock lock(mutex_);
-  Archiver archiver(*disk_, boot_, settings_.keep, key_.claim.identity.name);
-  ClipSender clip_sender(*disk_, boot_);
+  Archiver archiver(*disk_, boot_, settings_.keep, robot_);
+  ClipSender clip_sender(*disk_, boot_, robot_);
   while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
     const bool is_last = phase_ == Phase::kFinishing;

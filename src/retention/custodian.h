@@ -86,6 +86,7 @@ class Custodian {
 
   const std::shared_ptr<io::Disk> disk_;
   const BootId boot_;
+  const std::string robot_;
   const CustodySettings settings_;
 
   const std::shared_ptr<Images> images_ = std::make_shared<Images>();

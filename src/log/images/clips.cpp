@@ -28,7 +28,8 @@ std::optional<ClipFile> parse_clip(const io::FileInfo& file) {
   std::from_chars(text + 11, text + 27, boot, 16);
   std::from_chars(text + 28, text + 38, unix_s);
   if (file.name != clip_name(number, boot, unix_s)) return std::nullopt;
-  return ClipFile{file.name, file.bytes, number, WallTime(std::chrono::seconds(unix_s))};
+  return ClipFile{file.name, file.bytes, number, WallTime(std::chrono::seconds(unix_s)),
+                  BootId{boot}};
 }
 
 std::string second_copy_name(std::string clip, std::string_view digest) {

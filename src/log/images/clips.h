@@ -28,6 +28,7 @@ struct ClipFile {
   std::uint64_t bytes = 0;
   std::uint64_t number = 0;  // Rises in a robot's folder.
   WallTime made;             // To the second.
+  BootId boot{};
 
   // An archive keeps one if the robot's file differs from the first.
   [[nodiscard]] bool is_second_copy() const { return name.find('~') != std::string::npos; }

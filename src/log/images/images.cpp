@@ -6,7 +6,6 @@
 
 #include "base/try.h"
 #include "log/block.h"
-#include "log/images/clips.h"
 
 namespace leash::log {
 namespace {
@@ -128,6 +127,14 @@ Result<> scan_images(io::Disk& disk, const std::string& file,
     take(image, block->offset);
   }
   return intact;
+}
+
+std::string owner_of(io::Disk& disk, const ClipFile& clip, Owners& owners) {
+  BlockScanner scanner(disk, clip.name, 0);
+  while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
+    if (Image image; parse(block, image) && image.boot() != 0) return owners.of(image);
+  }
+  return owners.of(clip.boot);
 }
 
 Result<ImageIndex> ImageIndex::make(io::Disk& disk, WallTime from, WallTime to) {

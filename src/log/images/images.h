@@ -12,6 +12,8 @@
 
 #include "base/time.h"
 #include "io/disk/disk.h"
+#include "log/images/clips.h"
+#include "log/read/outline.h"
 #include "log/record.pb.h"
 
 namespace leash::log {
@@ -53,6 +55,9 @@ class ImageRing {
 // bytes could not be read, other than a torn tail.
 Result<> scan_images(io::Disk& disk, const std::string& file,
                      const std::function<void(const Image&, std::uint64_t)>& take);
+
+// The robot that made it. Empty if nothing says.
+std::string owner_of(io::Disk& disk, const ClipFile& clip, Owners& owners);
 
 // Finds the images that were in the ring or in a clip when it was made.
 class ImageIndex {

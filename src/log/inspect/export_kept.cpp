@@ -15,9 +15,8 @@ namespace leash::log {
 
 Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, bool header) {
   if (header) out << "time,robot,boot,x,y,yaw,v,w\n";
-  const std::string robot = csv_text(TRY(name_of_robot(disk)));
   TRY(for_each_point(disk, window, [&](const TrackPoint& point) {
-    fmt::print(out, "{},{},{:016x},{}\n", utc_text(point.measured), robot,
+    fmt::print(out, "{},{},{:016x},{}\n", utc_text(point.measured), csv_text(point.robot),
                static_cast<std::uint64_t>(point.boot),
                point.pose ? fmt::format("{},,", fmt::join(*point.pose, ","))
                           : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")));
@@ -26,12 +25,11 @@ Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, 
 }
 
 Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save) {
-  const std::string robot = TRY(name_of_robot(disk));
   std::uint64_t saved_goal = 0;
   const auto write = [&](const KeptFrame& frame) -> Result<> {
     const Image& image = frame.image;
     const std::string stem =
-        fmt::format("{}-{:016x}-{:08}", plain_name(robot), image.boot(), image.frame());
+        fmt::format("{}-{:016x}-{:08}", plain_name(frame.robot), image.boot(), image.frame());
     TRY(save(stem + ".jpg", image.jpeg()));
     std::vector<std::string> views;
     for (const Image::View& view : image.views()) {
@@ -49,7 +47,7 @@ Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out,
                R"({{"time":"{}","robot":{},"boot":"{:016x}","frame":{},"image":"{}.jpg",)"
                R"("views":{{{}}},"goal":{},"state":{},"instruction_id":{},"instruction":{},)"
                "\"plan\":{}}}\n",
-               utc_text(frame.captured), json_text(robot), image.boot(), image.frame(), stem,
+               utc_text(frame.captured), json_text(frame.robot), image.boot(), image.frame(), stem,
                fmt::join(views, ","), image.goal().empty() ? "null" : json_text(goal),
                nlohmann::json(std::vector(image.state().begin(), image.state().end())).dump(),
                frame.plan != nullptr ? frame.plan->instruction() : image.instruction_id(),

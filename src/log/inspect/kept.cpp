@@ -51,24 +51,19 @@ class PointFinder final : public DatedVisitor {
 
 }  // namespace
 
-Result<std::string> name_of_robot(io::Disk& disk) {
-  const std::vector<Segment> history = TRY(list_history(disk));
-  for (const Segment& segment : history | std::views::reverse) {
-    if (std::string name = read_opening(disk, segment).robot; !name.empty()) return name;
-  }
-  return "";
-}
-
 Result<Findings> for_each_frame(io::Disk& disk, Window window,
                                 const std::function<Result<>(const KeptFrame&)>& take) {
   ImageIndex images = TRY(ImageIndex::make(disk, window.from, window.to));
+  Owners owners = TRY(Owners::make(disk));
   PlanFinder finder(disk, images);
   TRY(finder.replay_window(with_later_records(window)));
   for (const auto& [captured, key] : images.between(window.from, window.to)) {
     std::optional<Image> image = images.find(key.first, key.second);
     if (!image) continue;  // A running robot has just written over it.
     const auto plan = finder.plans.find(key);
-    TRY(take({captured, *std::move(image), plan == finder.plans.end() ? nullptr : &plan->second}));
+    const std::string robot = owners.of(*image);
+    TRY(take({captured, *std::move(image), plan == finder.plans.end() ? nullptr : &plan->second,
+              robot}));
   }
   return Findings{.damage = images.damage()};
 }
@@ -93,7 +88,9 @@ std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record) 
 
 Result<> for_each_point(io::Disk& disk, Window window,
                         const std::function<void(const TrackPoint&)>& take) {
-  PointFinder finder(disk, [&](const TrackPoint& point) {
+  Owners owners = TRY(Owners::make(disk));
+  PointFinder finder(disk, [&](TrackPoint point) {
+    point.robot = owners.of(point.boot);
     if (window.overlaps({point.measured, point.measured})) take(point);
   });
   return finder.replay_window(with_later_records(window)).map([](auto&&) {});

@@ -11,13 +11,11 @@
 
 namespace leash::log {
 
-// That of the latest boot. Empty if no segment says.
-Result<std::string> name_of_robot(io::Disk& disk);
-
 struct KeptFrame {
   WallTime captured;
   Image image;
   const Schedule* plan = nullptr;  // The first that was made of it, if the log has any.
+  std::string robot;               // Empty if nothing says.
 };
 
 // Gives the frames of the ring and the clips, once each, in order of time. Its findings are the
@@ -31,6 +29,7 @@ struct TrackPoint {
   BootId boot{};
   std::optional<std::array<float, 3>> pose;    // x, y, yaw.
   std::optional<std::array<float, 2>> speeds;  // v, w.
+  std::string robot;                           // Only from for_each_point().
 };
 
 // In order of time. `time` is the record's.

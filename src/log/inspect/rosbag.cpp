@@ -11,10 +11,12 @@ namespace leash::log {
 // Also the plans and the events.
 class Rosbag::Commands final : public DatedVisitor {
  public:
-  Commands(io::Disk& disk, Rosbag& bag, const std::string& robot)
-      : DatedVisitor(disk), bag_(bag), space_('/' + robot), body_(robot + "/base_link") {}
+  Commands(io::Disk& disk, Rosbag& bag, Owners& owners)
+      : DatedVisitor(disk), bag_(bag), owners_(owners) {}
 
  private:
+  const std::string& robot() { return bag_.space_of(owners_.of(BootId{boot().id()})); }
+
   void on_dated_record(When time, const Record& record) override {
     now_ = time.value_or(now_);
     if (record.has_schedule() || record.has_started() || record.has_anchor() || record.has_track())
@@ -25,40 +27,47 @@ class Rosbag::Commands final : public DatedVisitor {
   void on_dated_row(When time, const Row& row) override {
     now_ = time.value_or(now_);
     if (row.confirmed && row.source == Source::kPlan && row.tick == row.schedule->first_tick()) {
-      bag_.add(space_ + "/plan", now_, ros_string(json_of(*row.schedule, boot())));
+      bag_.add('/' + robot() + "/plan", now_, ros_string(json_of(*row.schedule, boot())));
     }
-    bag_.add(
-        space_ + (row.confirmed ? "/command" : "/unconfirmed"), now_,
-        ros_twist({now_, body_}, row.command.linear_um_s / 1e6, row.command.angular_urad_s / 1e6));
+    bag_.add('/' + robot() + (row.confirmed ? "/command" : "/unconfirmed"), now_,
+             ros_twist({now_, robot() + "/base_link"}, row.command.linear_um_s / 1e6,
+                       row.command.angular_urad_s / 1e6));
   }
 
   void tell(const std::string& words) override {
-    if (now_ != WallTime{}) bag_.add(space_ + "/events", now_, ros_string(words));
+    if (now_ != WallTime{}) bag_.add('/' + robot() + "/events", now_, ros_string(words));
   }
 
   Rosbag& bag_;
-  const std::string space_;
-  const std::string body_;
+  Owners& owners_;
   WallTime now_;  // What has no time of its own goes with what came before.
 };
 
 Result<Findings> Rosbag::add_robot(io::Disk& disk, Window window) {
-  const std::string name = plain_name(TRY(name_of_robot(disk)));
-  std::string robot = name;
-  for (int twin = 2; !robots_.insert(robot).second; ++twin)
-    robot = fmt::format("{}_no{}", name, twin);
-  Findings findings = TRY(Commands(disk, *this, robot).replay_window(window));
-  TRY(add_track(disk, window, robot));
-  findings.add(TRY(add_frames(disk, window, robot)));
+  spaces_.clear();
+  Owners owners = TRY(Owners::make(disk));
+  Findings findings = TRY(Commands(disk, *this, owners).replay_window(window));
+  TRY(add_track(disk, window));
+  findings.add(TRY(add_frames(disk, window)));
   if (is_full_)
     return fail("a file holds at most {} topics; export fewer robots", channels_.size());
   return findings;
 }
 
-Result<> Rosbag::add_track(io::Disk& disk, Window window, const std::string& robot) {
-  const std::string space = '/' + robot;
-  const std::string body = robot + "/base_link";
+const std::string& Rosbag::space_of(const std::string& robot) {
+  std::string& space = spaces_[robot];
+  if (!space.empty()) return space;
+  space = plain_name(robot);
+  for (int twin = 2; !robots_.insert(space).second; ++twin)
+    space = fmt::format("{}_no{}", plain_name(robot), twin);
+  return space;
+}
+
+Result<> Rosbag::add_track(io::Disk& disk, Window window) {
   return for_each_point(disk, window, [&](const TrackPoint& point) {
+    const std::string& robot = space_of(point.robot);
+    const std::string space = '/' + robot;
+    const std::string body = robot + "/base_link";
     const WallTime time = point.measured;
     if (const auto& pose = point.pose) {
       add(space + "/pose", time, ros_pose({time, "map"}, *pose));
@@ -70,12 +79,12 @@ Result<> Rosbag::add_track(io::Disk& disk, Window window, const std::string& rob
   });
 }
 
-Result<Findings> Rosbag::add_frames(io::Disk& disk, Window window, const std::string& robot) {
+Result<Findings> Rosbag::add_frames(io::Disk& disk, Window window) {
   std::uint64_t last_goal = 0;
   return for_each_frame(disk, window, [&](const KeptFrame& frame) {
     const Image& image = frame.image;
     const auto add_jpeg = [&](const std::string& camera, const std::string& jpeg) {
-      const std::string lens = fmt::format("{}/{}", robot, camera);
+      const std::string lens = fmt::format("{}/{}", space_of(frame.robot), camera);
       add(fmt::format("/{}/compressed", lens), frame.captured,
           ros_jpeg({frame.captured, lens}, jpeg));
     };
@@ -87,7 +96,7 @@ Result<Findings> Rosbag::add_frames(io::Disk& disk, Window window, const std::st
       add_jpeg("goal", image.goal());
     }
     if (!image.state().empty()) {
-      add(fmt::format("/{}/state", robot), frame.captured,
+      add(fmt::format("/{}/state", space_of(frame.robot)), frame.captured,
           ros_floats({image.state().data(), static_cast<std::size_t>(image.state_size())}));
     }
     return Result<>();

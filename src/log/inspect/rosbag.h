@@ -25,12 +25,14 @@ class Rosbag {
   class Commands;
 
   void add(const std::string& topic, WallTime time, const RosMessage& message);
-  Result<> add_track(io::Disk& disk, Window window, const std::string& robot);
-  Result<Findings> add_frames(io::Disk& disk, Window window, const std::string& robot);
+  Result<> add_track(io::Disk& disk, Window window);
+  Result<Findings> add_frames(io::Disk& disk, Window window);
+  const std::string& space_of(const std::string& robot);
 
   McapWriter mcap_;
   std::map<std::string, McapWriter::Channel> channels_;  // By topic.
   std::set<std::string> robots_;
+  std::map<std::string, std::string> spaces_;  // Of the present folder, by robot.
   bool is_full_ = false;
 };
 

@@ -38,11 +38,17 @@ class MarkFinder final : public DatedVisitor {
  public:
   using DatedVisitor::DatedVisitor;
 
-  std::multimap<WallTime, std::string> marks;
+  struct Found {
+    BootId boot;
+    std::string words;
+  };
+  std::multimap<WallTime, Found> marks;
 
  private:
   void on_dated_record(When time, const Record& record) override {
-    if (record.has_marked() && time) marks.emplace(*time, describe(record, boot()));
+    if (record.has_marked() && time) {
+      marks.emplace(*time, Found{BootId{boot().id()}, describe(record, boot())});
+    }
   }
 };
 
@@ -51,8 +57,10 @@ class MarkFinder final : public DatedVisitor {
 Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window window,
                             std::ostream& out) {
   Findings findings;
-  const std::string name = TRY(name_of_robot(disk));
-  const std::string robot = printable(name.empty() ? label : name);
+  Owners owners = TRY(Owners::make(disk));
+  const auto shown = [&](const std::string& name) {
+    return printable(name.empty() ? label : name);
+  };
   MarkFinder unfilmed(disk);
   // Otherwise a list of a few files would read months of records.
   if (window.from != WallTime::min()) TRY(unfilmed.replay_window(window));
@@ -65,7 +73,7 @@ Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window win
       return clip.all.overlaps({mark.first - 1s, mark.first + 1s});
     });
     if (intact && !window.overlaps(clip.all)) continue;
-    fmt::print(out, "{}: {}\n{}", robot, file.name, clip.incidents);
+    fmt::print(out, "{}: {}\n{}", shown(owner_of(disk, file, owners)), file.name, clip.incidents);
     if (clip.frames > 0) {
       fmt::print(out, "  {} frames from {} to {}, at most {} ms apart\n", clip.frames,
                  local_text(clip.first), local_text(clip.last), clip.longest_gap / 1ms);
@@ -75,12 +83,14 @@ Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window win
     if (!clip.is_whole) out << "  it is still being written, or was cut short\n";
     if (!intact) fmt::print(out, "  {}\n", findings.damage.emplace_back(intact.error().message));
   }
-  for (const auto& [time, what] : unfilmed.marks)
-    fmt::print(out, "{}: no clip here of\n  {}  {}\n", robot, local_text(time), what);
+  for (const auto& [time, mark] : unfilmed.marks) {
+    fmt::print(out, "{}: no clip here of\n  {}  {}\n", shown(owners.of(mark.boot)),
+               local_text(time), mark.words);
+  }
   if (const std::optional<std::uint64_t> bytes = TRY(disk.size_of(kIncomingClip))) {
     fmt::print(out,
                "{}: {} kB of a further clip have come; the robot sends the rest while it runs\n",
-               robot, *bytes / 1000);
+               printable(label), *bytes / 1000);
   }
   return findings;
 }

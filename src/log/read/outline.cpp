@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "log/read/reader.h"
 
 namespace leash::log {
@@ -55,6 +56,18 @@ Opening read_opening(io::Disk& disk, const Segment& segment) {
     if (tick_zero) opening.tick_zero = tick_zero;
   }
   return opening;
+}
+
+Result<Owners> Owners::make(io::Disk& disk) { return Owners(disk, TRY(list_segments(disk))); }
+
+const std::string& Owners::of(BootId boot) {
+  const auto [entry, is_new] = names_.try_emplace(boot);
+  std::string& name = entry->second;
+  if (!is_new) return name;
+  for (const Segment& segment : segments_) {
+    if (segment.boot == boot && name.empty()) name = read_opening(*disk_, segment).robot;
+  }
+  return name;
 }
 
 Ending read_ending(io::Disk& disk, Segment segment) {

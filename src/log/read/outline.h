@@ -1,8 +1,10 @@
 // What can be learnt of one segment without a replay.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -30,6 +32,26 @@ struct Opening {
 
 // Reads the first blocks only, unless they are damaged.
 Opening read_opening(io::Disk& disk, const Segment& segment);
+
+// Whose each boot in a folder is. A board may have had the keys of several robots.
+class Owners {
+ public:
+  static Result<Owners> make(io::Disk& disk);
+
+  // Empty if nothing says.
+  const std::string& of(BootId boot);
+  std::string of(const Image& image) {
+    return image.robot().empty() ? of(BootId{image.boot()}) : image.robot();
+  }
+
+ private:
+  Owners(io::Disk& disk, std::vector<Segment> segments)
+      : disk_(&disk), segments_(std::move(segments)) {}
+
+  io::Disk* disk_;
+  std::vector<Segment> segments_;
+  std::map<BootId, std::string> names_;
+};
 
 struct Ending {
   Tick tick = 0;  // The last `ticks_run`.

@@ -1,5 +1,6 @@
 """The archive keeps up with a robot, and neither's files are open to other users."""
 import csv
+import json
 import shutil
 import signal
 import stat
@@ -140,3 +141,29 @@ def test_nothing_else_has_its_mode_changed(site):
     assert site.leash("log", "copy", robot.log, stick).returncode == 0
     assert robot.exit() == 0
     assert open_to_others(shared, stick) == others
+
+
+def test_a_board_with_a_new_key_credits_nothing_to_the_wrong_robot(site):
+    site.server(Kserve(slow(0.1, steady(0.5))).url, slots=2)
+    for name in "robot-1", "robot-2":
+        site.issue(name, "robot")
+    archive = site.archive()
+    old = site.robot(log="keep_days = 1").drives()
+    old.do("robot.mark('hit the rack')")
+    old.drives(1).exit()
+    shutil.copytree(old.log, site.folder / "robot-2.log",
+                    ignore=shutil.ignore_patterns("*.leashlog"))
+    new = site.robot(log=archive.line).drives(1)
+    new.exit()
+    assert archive.segments_of(new) and not list(archive.log_of(new).glob("*.leashclip"))
+    assert 'is of the robot "robot-1"' in new.said()
+    assert site.leash("log", "clips", new.log).stdout.startswith("robot-1: ")
+
+    for segment in old.log.glob("*.leashlog"):
+        shutil.copy(segment, new.log)
+    site.leash("log", "export", new.log, "--csv", "ticks", "--track", "track", "--frames", "frames")
+    ticks, track, frames = ((site.folder / name).read_text().splitlines()
+                            for name in ("ticks", "track", "frames/frames.jsonl"))
+    owners = [{(row["boot"], row["robot"]) for row in rows}
+              for rows in (csv.DictReader(ticks), csv.DictReader(track), map(json.loads, frames))]
+    assert len(owners[0]) == 2 and owners[0] == owners[1] == owners[2]
