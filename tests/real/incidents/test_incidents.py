@@ -140,7 +140,7 @@ def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archiv
     for clip in archive.log_of(robot).glob("*.leashclip"):
         clip.rename(early / clip.name)
     both = archive.log_of(robot), early
-    assert re.search(r"(?s)robot-1: no clip here of.*before the kill.*robot-9: 0.*robot-9: 5 kB",
+    assert re.search(r"(?s)robot-1: no clip here of.*before the kill.*robot-1: 0.*robot-9: 5 kB",
                      clips(site, *both, "--from", "2020-01-01 00:00"))
     assert site.leash("log", "verify", *both).returncode != 2
     assert site.leash("log", "export", *both, "--track", "track.csv").returncode != 2
@@ -264,9 +264,13 @@ def test_a_restart_does_not_refill_the_budget_for_clips(site, clips_mb, unsets_c
         cwd=site.folder)
     stepped = ["env", "LD_PRELOAD=./stepped.so", "STEP_FILE=step"]
     step_clock(0)
-    robot = site.robot("", NOISY, stepped,  # It can save up 30 MB.
-                       log=f"keep_days = 1\nclips_gb_a_day = 0.15\nclips_mb = {clips_mb}")
+    gb = min(clips_mb, 30) / 200  # It can save up that many MB.
+    robot = site.robot("", NOISY, stepped,
+                       log=f"keep_days = 1\nclips_gb_a_day = {gb}\nclips_mb = {clips_mb}")
     assert halt_gets_a_clip()
+    if not unsets_clock:  # As newer ones would push them out.
+        for clip in robot.log.glob("*.leashclip"):
+            clip.unlink()
     step_clock(100 - time.time() if unsets_clock else 0)
     robot.start("", NOISY, stepped)
     assert not halt_gets_a_clip() and "clips_gb_a_day is spent" in robot.said()
