@@ -269,6 +269,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A folder restored from the archive listed no candidates](restored-from-archive-drops-candidates.md) | fixed |
 | [A forked worker kept the log's lock](forked-child-keeps-log-lock.md) | fixed |
 | [A hold that was sent during a pause was lost behind images](hold-lost-behind-images.md) | fixed |
+| [A large clip deleted its own incident](large-clip-deletes-its-own-incident.md) | fixed |
 | [A log in memory passed for durable](log-in-memory-passes-for-durable.md) | fixed |
 | [A log that was copied into a new archive folder read as damaged](hand-copied-log-reads-damaged.md) | fixed |
 | [A log whose oldest segment was emptied was called intact](emptied-oldest-intact.md) | fixed |
@@ -283,7 +284,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restart can refill the budget for clips](restart-refills-clip-budget.md) | fixed |
 | [A restored backup made retention delete the newest records](restore-deletes-newest.md) | fixed |
 | [A restored or swapped disk made a sound archive read as damaged and out of order](restore-false-damage.md) | fixed |
+| [A reused board's poses, frames and clips were credited to its new robot](export-names-last-robot-for-all-boots.md) | fixed |
+| [A robot never sent a clip again](lost-clips-not-sent-again.md) | fixed |
+| [A robot or an archive wrote on under a bare mount point](unmounted-card-logs-to-memory.md) | fixed |
 | [A robot stood for minutes after a spell of slow syncs](slow-disk-spell-outlasts.md) | fixed |
+| [A robot with short boots never noticed damage in its archive](restarts-never-check-the-archive.md) | fixed |
 | [A running robot did not resend what its archive had lost](archive-loss-not-resent.md) | fixed |
 | [A shorter second copy hid records](shorter-copy-hides-records.md) | fixed |
 | [A spare board put an archive out of order](spare-board-false-damage.md) | fixed |
@@ -309,6 +314,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [On a board with no battery clock, a lost boot passed as sound](unset-clock-hides-loss.md) | fixed |
 | [On a disk that was already full, the ring gave up nothing](full-disk-ring-keeps-all.md) | fixed |
 | [On a sound disk, a busy log dropped holds and speed limits](busy-log-drops-holds.md) | fixed |
+| [One bad sector hid the rest of its segment](bad-sector-hides-rest-of-segment.md) | fixed |
+| [One dropped call kept a robot from refilling its archive](lost-reply-leaves-archive-unfilled.md) | fixed |
 | [One failed read made the archive drop a sound manifest](one-read-error-forgets-manifest.md) | fixed |
 | [One unreadable file stopped all of a robot's archiving](archive-bad-sector-blocks-all.md) | fixed |
 | [Past frames never grew too old](past-frames-never-age.md) | fixed |
