@@ -170,6 +170,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A handshake under way survived `retire`](retire-misses-dial-under-way.md) | fixed |
 | [A killed `leash keys` left drafts that hold secrets](killed-keys-leaves-drafts.md) | fixed |
 | [A node that shared a relay's name never used that relay](same-name-as-relay.md) | fixed |
+| [A note of a revocation that could not be written was never written](unwritten-note-is-never-retried.md) | fixed |
 | [A relay that knew nothing vouched for keys, and for a retirement](silence-taken-for-consent.md) | fixed |
 | [A relay that was restored whole took a revoked key](relay-without-notes-takes-older-keyring.md) | fixed |
 | [A relay's pause and a restart gave a false doubled key](false-key-doubled.md) | fixed |

@@ -141,14 +141,18 @@ Result<Exit> run_archive_of_region(const archive::ServiceConfig& config) {
   TRY(vouchers.set_region(config.region));
   archive::Service service(
       loop, config, [&](const io::Claim& claim) { return vouchers.vouch_for(claim); }, host::warn);
-  io::Region in_use = config.region;
+  std::map<std::filesystem::path, io::KeyringRereader> readers;
+  for (const auto& [file, keyring] : config.region) readers.try_emplace(file, file, keyring);
   const auto reread = [&](const std::filesystem::path& file) {
-    const auto old = std::ranges::find(in_use, file, &io::KeyringFile::file);
-    return io::read_keyring(file, host::warn, old == in_use.end() ? io::Keyring{} : old->keyring);
+    return readers.try_emplace(file, file, io::Keyring{}).first->second.read(host::warn);
   };
   const auto reload = [&]() -> Result<> {
-    in_use = TRY(io::read_keyrings(config.keyring_file, reread));
-    loop.post([&, region = std::make_shared<io::Region>(in_use)] {
+    const auto region =
+        std::make_shared<io::Region>(TRY(io::read_keyrings(config.keyring_file, reread)));
+    std::erase_if(readers, [&](const auto& reader) {
+      return std::ranges::count(*region, reader.first, &io::KeyringFile::file) == 0;
+    });
+    loop.post([&, region] {
       if (const Result<> set = vouchers.set_region(*region); !set) host::warn(set.error().message);
       service.set_region(std::move(*region));
     });

@@ -79,10 +79,9 @@ io::Keyring read_keyring(config::Table root) {
 std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path file,
                                            io::Keyring in_use,
                                            std::function<void(io::Keyring)> use) {
-  return [&loop, file = std::move(file), in_use = std::make_shared<io::Keyring>(std::move(in_use)),
-          use = std::move(use)] {
-    return io::read_keyring(file, warn, *in_use).map([&](io::Keyring&& keyring) {
-      *in_use = keyring;
+  const auto reader = std::make_shared<io::KeyringRereader>(std::move(file), std::move(in_use));
+  return [&loop, reader, use = std::move(use)] {
+    return reader->read(warn).map([&](io::Keyring&& keyring) {
       loop.post([use, given = std::make_shared<io::Keyring>(std::move(keyring))] {
         use(std::move(*given));
       });

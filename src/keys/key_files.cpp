@@ -10,6 +10,7 @@
 #include "base/quotes.h"
 #include "base/try.h"
 #include "io/replace_file.h"
+#include "keys/keep_trying.h"
 #include "keys/keyring_notes.h"
 
 namespace leash::io {
@@ -193,6 +194,27 @@ Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyri
   TRY(notes.check(keyring, in_use));
   const Result<> noted = notes.add(keyring);
   if (!noted && warn) warn(with_state_folder_advice(noted.error()).message);
+  return keyring;
+}
+
+Result<Keyring> KeyringRereader::read(const Warn& warn) {
+  retry_ = {};
+  bool is_noted = true;
+  const auto on_unnoted = [&](const std::string& why) {
+    is_noted = false;
+    warn(why);
+  };
+  Result<Keyring> keyring = read_keyring(path_, on_unnoted, in_use_);
+  if (keyring) {
+    in_use_ = *keyring;
+    is_noted_ = is_noted;
+  }
+  if (is_noted_) return keyring;
+  retry_ = keep_trying([this]() -> Result<> {
+    const KeyringNotes notes = TRY(KeyringNotes::read(path_));
+    // Another reader may have noted a newer keyring meanwhile.
+    return notes.check(in_use_, {}) ? notes.add(in_use_) : Result<>();
+  });
   return keyring;
 }
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <thread>
+#include <utility>
 
 #include "base/result.h"
 #include "config/document.h"
@@ -20,6 +22,22 @@ Result<Keyring> read_keyring_to_start(const std::filesystem::path& path);
 // set.
 Result<Keyring> read_keyring(const std::filesystem::path& path, const Warn& warn = {},
                              const Keyring& in_use = {});
+
+// Reads one keyring again for a running node, as read_keyring() does. It keeps trying to write
+// notes that could not be written.
+class KeyringRereader {
+ public:
+  KeyringRereader(std::filesystem::path path, Keyring in_use)
+      : path_(std::move(path)), in_use_(std::move(in_use)) {}
+
+  Result<Keyring> read(const Warn& warn);
+
+ private:
+  const std::filesystem::path path_;
+  Keyring in_use_;
+  bool is_noted_ = true;
+  std::jthread retry_;  // Last, so that it ends first.
+};
 
 // From a document that has been loaded.
 Result<NodeKey> parse_key(config::Document document);

@@ -8,6 +8,7 @@
 
 #include "io/warnings.h"
 #include "keys/high_water_mark.h"
+#include "keys/keep_trying.h"
 
 namespace leash::io {
 
@@ -27,8 +28,11 @@ class NoteWriter {
     }
     writer_ = std::async(std::launch::async, [this] {
       while (const std::optional<Mark> next = take_waiting()) {
+        retry_ = {};
         const Result<> saved = note_.raise(*next);
-        if (!saved) warn_(with_state_folder_advice(saved.error()).message);
+        if (saved) continue;
+        warn_(with_state_folder_advice(saved.error()).message);
+        retry_ = keep_trying([this, next] { return note_.raise(*next); });
       }
     });
   }
@@ -45,6 +49,7 @@ class NoteWriter {
   std::mutex mutex_;
   std::optional<Mark> waiting_;
   bool is_writing_ = false;
+  std::jthread retry_;
   std::future<void> writer_;  // Last, so that it ends first.
 };
 

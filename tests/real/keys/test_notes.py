@@ -71,6 +71,30 @@ def test_a_revocation_takes_effect_though_its_note_cannot_be_written(site):
     assert "STATE_DIRECTORY" in site.said("relay-0")
 
 
+def test_a_note_that_could_not_be_written_is_written_once_it_can_be(site):
+    site.relays[0].kill()
+    site.relays[0].wait()
+    state, env = site.folder / "state", {"STATE_DIRECTORY": "state"}
+    state.mkdir()
+    config = site.server_config("gpu", Kserve(slow(0.05, steady(0.5))).url)
+    relay = site.spawn("relay-0", LEASH, "relay", "relay-0.toml", env=env)
+    site.spawn("gpu", LEASH, "server", config, env=env)
+    robot = site.robot().drives()
+    backup = (site.folder / "keyring.toml").read_text()
+    shutil.rmtree(state)
+    site.keys("revoke", robot.name)
+    relay.send_signal(signal.SIGHUP)
+    assert says(site, "relay-0", "STATE_DIRECTORY") and says(site, "gpu", "STATE_DIRECTORY")
+    site.write("keyring.toml", backup)
+    state.mkdir()
+    assert wait_for((state / "keyring.toml.revoked").exists, 10)
+    assert wait_for((state / "gpu.key.withdrawn").exists, 10)
+    relay.kill()
+    relay.wait()
+    assert site.spawn("relay-0", LEASH, "relay", "relay-0.toml", env=env).wait(20) == 2
+    assert f"no longer revokes {robot.name}" in site.said("relay-0")
+
+
 def test_another_clusters_keyring_is_refused_on_a_reload(site):
     site.server(Kserve(slow(0.05, steady(0.5))).url)
     robot = site.robot().drives()
