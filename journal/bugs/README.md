@@ -181,9 +181,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After the master was restored whole, `retire` locked out a newer node](whole-restore-locks-out-newer-node.md) | fixed |
 | [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
 | [Doubled packets make a relay say that a sound key is wrong](doubled-handshake-blames-key.md) | fixed |
+| [Issuing a key overwrote another site's key of the same name](issue-overwrites-other-sites-key.md) | fixed |
 | [On a restored keyring, `retire` locked out the nodes that came after the backup](retire-overlooks-nodes-after-restore.md) | fixed |
 | [Reloading a large keyring braked the fleet](large-keyring-reload-brakes.md) | fixed |
 | [Reloading every key at once halved a fleet's speed for a second](all-keys-at-once-slow-fleet.md) | fixed |
+| [Removing a site widened a key that was for that site alone](removing-site-widens-narrowed-key.md) | fixed |
 | [Replacing the secret handed the fleet to the stolen relay](retired-relay-keeps-steering.md) | fixed |
 | [Servers that shared a key pushed each other off in silence](two-servers-one-key.md) | fixed |
 | [Status and a watcher disagreed about revoked robots](revoked-two-verdicts.md) | fixed |
@@ -191,6 +193,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`key_doubled` stood for an hour after both robots had signed off](key-doubled-outlasts-sign-off.md) | fixed |
 | [`leash keys` forgot its own last revocation](revoke-is-not-noted.md) | fixed |
 | [`leash keys` told the operator to update relays only](keys-advice-omits-archive.md) | fixed |
+| [`revoke --keep-newest` left an older key at a restored site](keep-newest-leaves-older-key.md) | fixed |
 | [`revoke` reported success on a restored keyring, and the robot drove on](revoke-misses-after-restore.md) | fixed |
 | [reload_key() failed after a change of directory](reload-key-after-chdir.md) | fixed |
 

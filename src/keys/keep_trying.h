@@ -1,4 +1,5 @@
-// For a note that could not be written. A disk that is full now may have room before the next start.
+// For a note that could not be written. A disk that is full now may have room before the next
+// start.
 #pragma once
 
 #include <condition_variable>

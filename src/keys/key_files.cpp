@@ -163,6 +163,8 @@ Result<Keyring> parse_keyring(config::Document document) {
       keyring.joined = identity.generation;
     } else if (identity.name.starts_with(kRegionSitePrefix) && revoked == 0) {
       keyring.region.push_back(identity.name.substr(kRegionSitePrefix.size()));
+    } else if (is_left_out_entry(identity.name) && revoked == 0) {
+      keyring.left_out[identity.name] = identity.generation;
     } else if (!keyring.nodes.emplace(identity.name, node).second) {
       table.refuse("name", "this node is listed twice; keep the entry with the higher numbers");
     }
@@ -251,6 +253,9 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   if (keyring.joined > 0) {
     entries[std::string(kJoinedEntry)] = {.secret_id = secret_id(keyring.secrets.back()),
                                           .issued = keyring.joined};
+  }
+  for (const auto& [name, generation] : keyring.left_out) {
+    entries[name] = {.secret_id = secret_id(keyring.secrets.back()), .issued = generation};
   }
   for (const auto& [name, node] : entries) {
     text += fmt::format("  {{{}, secret_id = \"{:08x}\"{}, revoked = {}}},\n",

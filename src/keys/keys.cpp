@@ -17,6 +17,7 @@ namespace {
 constexpr std::array<std::string_view, 5> kRoleNames{"robot", "relay", "server", "operator",
                                                      "pool"};
 constexpr std::string_view kRetiredSecretPrefix = "retired-secret:";
+constexpr std::string_view kLeftOutPrefix = "left-out:";
 // Keys that are issued in quick succession, or on another machine, may be ahead of the date.
 constexpr std::uint64_t kGenerationsAhead = 60;
 constexpr std::size_t kMaxSiteNameBytes = 64;
@@ -151,6 +152,7 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
   if (is_retired_secret(name)) return fail("a name may not begin with {}", kRetiredSecretPrefix);
   if (name.starts_with(kRegionSitePrefix))
     return fail("a name may not begin with {}", kRegionSitePrefix);
+  if (is_left_out_entry(name)) return fail("a name may not begin with {}", kLeftOutPrefix);
   Keyring::Node& node = keyring.nodes[name];
   const std::uint32_t last = std::max(node.issued, node.revoked);
   if (last == kMaxGeneration) {
@@ -178,6 +180,16 @@ void retire_secrets(Keyring& keyring) {
 
 bool is_retired_secret(std::string_view entry_name) {
   return entry_name.starts_with(kRetiredSecretPrefix);
+}
+
+// The node's own name may leave no room for a prefix.
+std::string left_out_entry(std::string_view node_name) {
+  return fmt::format("{}{:016x}", kLeftOutPrefix,
+                     boost::endian::load_big_u64(keyed_hash({}, node_name).data()));
+}
+
+bool is_left_out_entry(std::string_view entry_name) {
+  return entry_name.starts_with(kLeftOutPrefix);
 }
 
 bool lists_operator(const Keyring& keyring) {

@@ -81,6 +81,9 @@ struct Keyring {
   std::vector<std::string> region;
   // Above 0, it joined a region that had an operator. This is the series of its joining hold.
   std::uint32_t joined = 0;
+  // Shared nodes that once had a key for this site, by left_out_entry(), and the newest generation
+  // of each that is for other sites alone.
+  std::map<std::string, std::uint32_t> left_out;
 };
 
 Secret random_secret();
@@ -112,6 +115,9 @@ void revoke_all_keys(Keyring::Node& node, std::uint32_t date);
 // Leaves only the newest.
 void retire_secrets(Keyring& keyring);
 bool is_retired_secret(std::string_view entry_name);
+// In a file, each of Keyring::left_out looks like a node of this name, which every release keeps.
+std::string left_out_entry(std::string_view node_name);
+bool is_left_out_entry(std::string_view entry_name);
 std::size_t count_nodes(const Keyring& keyring);
 // Even a revoked one, whose orders may stand.
 bool lists_operator(const Keyring& keyring);

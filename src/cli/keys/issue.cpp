@@ -12,7 +12,28 @@
 namespace leash::cli::keys {
 namespace {
 
-Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
+// From one of its secrets, even a retired one.
+bool comes_from(const io::NodeKey& key, const io::Keyring& keyring) {
+  const auto is_its = [&](std::uint32_t id) {
+    return std::ranges::count(keyring.secrets, id, io::secret_id) > 0 ||
+           std::ranges::any_of(keyring.nodes,
+                               [&](const auto& node) { return node.second.secret_id == id; });
+  };
+  return is_its(key.claim.secret_id) ||
+         std::ranges::any_of(key.passes, is_its, &io::Pass::secret_id);
+}
+
+// Names need differ only within a site. A shared node may move between the sites of its region.
+bool is_same_node(const io::NodeKey& old, const io::NodeKey& key, const Keyrings& keyrings) {
+  const bool both_shared = !old.passes.empty() && !key.passes.empty();
+  return std::ranges::any_of(keyrings, [&](const io::KeyringFile& site) {
+    return comes_from(old, site.keyring) && (both_shared || comes_from(key, site.keyring));
+  });
+}
+
+Result<fs::path> key_file(const Arguments& arguments, const Keyrings& keyrings,
+                          const io::NodeKey& key) {
+  const std::string& name = key.claim.identity.name;
   fs::path file = arguments.out;
   if (file.empty() || fs::is_directory(file)) {
     if (name.find('/') != std::string::npos) return fail("{}: name its file with --out", name);
@@ -24,6 +45,10 @@ Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
     const Result<io::NodeKey> old = config::Document::load(file).and_then(io::parse_key);
     if (!old || old->claim.identity.name != name) {
       return fail("{} exists, and is not a key of {}; choose another --out", file.string(), name);
+    }
+    if (!is_same_node(*old, key, keyrings)) {
+      return fail("{} is the key of another keyring's {}; move it away, or choose another --out",
+                  file.string(), name);
     }
   }
   return file;
@@ -54,24 +79,46 @@ Result<> check_displaces_nobody(const Arguments& arguments, std::span<io::Keyrin
   return {};
 }
 
+// The sites of a shared node's newest key. None stands for all.
+Result<std::set<std::string>> sites_as_before(const Keyrings& region, const std::string& name,
+                                              const io::Keyring::Node& last) {
+  std::set<std::string> sites;
+  if (!is_shared(last)) return sites;
+  // Only `revoke --keep-newest` stops at an entry's own generation, and only if there is a newer.
+  if (newest_generation(region, name) > last.issued || last.revoked == last.issued) {
+    return fail("the newest key of {} is for none of these sites; give --site or --all-sites",
+                name);
+  }
+  if (last.sharing == io::Sharing::kAllSites) return sites;
+  for (const auto& [file, keyring] : region) {
+    const auto own = keyring.nodes.find(name);
+    if (own == keyring.nodes.end() || !is_shared(own->second)) continue;
+    const io::Keyring::Node& node = own->second;
+    if (node.issued <= left_out_of(keyring, name)) continue;
+    if (node.issued == last.issued) {
+      sites.insert(keyring.site.name);
+    } else if (node.issued > node.revoked) {
+      return fail(
+          "{} does not say whether the newest key of {} is for {}; give --site or --all-sites",
+          file.string(), name, keyring.site.name);
+    }
+  }
+  return sites;
+}
+
 Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region,
-                                    const wire::Identity& node, const io::Keyring::Node& last) {
+                                    wire::Identity node, const io::Keyring::Node& last) {
   if (node.role == wire::Role::kRobot) {
     return fail("a robot belongs to one site; name that site's keyring, such as {}",
                 region.front().file.string());
   }
-  const bool as_before =
-      arguments.sites.empty() && !arguments.all_sites && last.sharing == io::Sharing::kSomeSites;
-  const bool all = arguments.sites.empty() && !as_before;
   std::set<std::string> named(arguments.sites.begin(), arguments.sites.end());
+  if (named.empty() && !arguments.all_sites) named = TRY(sites_as_before(region, node.name, last));
+  if (is_shared(last)) node.generation = newest_generation(region, node.name) + 1;
+  const bool all = named.empty();
   std::vector<io::Keyring*> chosen;
   for (auto& [file, keyring] : region) {
-    const auto known = keyring.nodes.find(node.name);
-    const bool had_it = known != keyring.nodes.end() && known->second.issued == last.issued &&
-                        known->second.sharing == last.sharing;
-    if (named.erase(keyring.site.name) > 0 || all || (as_before && had_it)) {
-      chosen.push_back(&keyring);
-    }
+    if (named.erase(keyring.site.name) > 0 || all) chosen.push_back(&keyring);
   }
   if (!named.empty()) {
     return fail("no keyring in {} is for the site {}; `leash keys list` shows the sites",
@@ -146,15 +193,19 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   std::vector<fs::path> files;
   for (const std::string& name : names) {
     const io::NodeKey key = TRY(next_key(arguments, planned, name));
-    keys.emplace_back(files.emplace_back(TRY(key_file(arguments, name))), key);
+    keys.emplace_back(files.emplace_back(TRY(key_file(arguments, planned, key))), key);
   }
-  // Copies a key's entry into each keyring that it comes from.
+  // Copies a key's entry into each keyring that it comes from, and tells those that it leaves out.
   const auto enter = [&](const io::NodeKey& key, Keyrings& into, bool replaces) {
     const wire::Identity& node = key.claim.identity;
     for (std::size_t i = 0; i < planned.size(); ++i) {
       const auto entry = planned[i].keyring.nodes.find(node.name);
-      if (entry == planned[i].keyring.nodes.end() || entry->second.issued != node.generation)
+      if (entry == planned[i].keyring.nodes.end()) continue;
+      if (!comes_from(key, planned[i].keyring)) {
+        if (replaces && is_shared(entry->second))
+          into[i].keyring.left_out[io::left_out_entry(node.name)] = node.generation;
         continue;
+      }
       if (replaces) into[i].keyring.nodes.erase(node.name);
       into[i].keyring.nodes.insert(*entry);
     }

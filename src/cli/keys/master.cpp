@@ -79,6 +79,18 @@ const io::Keyring::Node* newest_entry(const Keyrings& keyrings, const std::strin
   return newest;
 }
 
+std::uint32_t left_out_of(const io::Keyring& keyring, const std::string& name) {
+  const auto found = keyring.left_out.find(io::left_out_entry(name));
+  return found == keyring.left_out.end() ? 0 : found->second;
+}
+
+std::uint32_t newest_generation(const Keyrings& keyrings, const std::string& name) {
+  std::uint32_t newest = newest_entry(keyrings, name)->issued;
+  for (const auto& [file, keyring] : keyrings)
+    newest = std::max(newest, left_out_of(keyring, name));
+  return newest;
+}
+
 Keyrings with_newest_keys(const Keyrings& stored) {
   Keyrings keyrings = stored;
   for (auto& [file, keyring] : keyrings) {

@@ -40,6 +40,10 @@ bool is_shared(const io::Keyring::Node& node);
 // Its entry in the keyring that knows its newest key. Null if it has none. If sites share a node of
 // that name, then a site's own is another node.
 const io::Keyring::Node* newest_entry(const Keyrings& keyrings, const std::string& name);
+// The newest generation of that shared node which is not for this site. 0 if none is known.
+std::uint32_t left_out_of(const io::Keyring& keyring, const std::string& name);
+// Of a shared node. That key may be only for sites whose keyrings are not among these.
+std::uint32_t newest_generation(const Keyrings& keyrings, const std::string& name);
 // A restored keyring may lack a node's newest key. Its note has the generation, and for a shared
 // node the other keyrings have the rest.
 Keyrings with_newest_keys(const Keyrings& stored);

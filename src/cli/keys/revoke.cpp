@@ -11,9 +11,23 @@ namespace {
 
 // `newest` may be a key for other sites alone. False if that revoked nothing.
 bool revoke_older_keys(io::Keyring::Node& node, std::uint32_t newest) {
-  const bool superseded = is_shared(node) && node.issued < newest;
-  const std::uint32_t last = node.issued - (superseded ? 0 : 1);
+  const std::uint32_t last = newest - 1;
   return std::exchange(node.revoked, std::max(node.revoked, last)) < last;
+}
+
+// A keyring that was restored with no note may lack a shared node, or its newest key, and its
+// relays still take that key. So a revocation covers every site.
+void bring_up_to(io::Keyring& keyring, const std::string& name, const io::Keyring::Node& known) {
+  const io::Keyring::Node unlisted{
+      known.role, known.weight, io::secret_id(keyring.secrets.back()), 1, 0, known.sharing};
+  const auto [own, is_new] = keyring.nodes.try_emplace(name, unlisted);
+  if (!is_shared(own->second)) return;
+  if (known.sharing == io::Sharing::kAllSites) {
+    own->second.issued = known.issued;
+    own->second.sharing = known.sharing;
+  } else if (is_new) {
+    keyring.left_out[io::left_out_entry(name)] = known.issued;
+  }
 }
 
 Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
@@ -25,15 +39,15 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
         "backup from before that node, issue it a key, and then revoke all of its keys",
         arguments.keyring.string(), name);
   }
+  const std::uint32_t newest =
+      is_shared(*known) ? newest_generation(keyrings, name) : known->issued;
   bool any = false;
   std::vector<std::string> owners;
   std::vector<std::string> sites;
   std::string rest;
   for (auto& [file, keyring] : keyrings) {
-    // A keyring that was restored with no note lacks the node, and its relays still take the key.
-    if (known->sharing == io::Sharing::kAllSites && !keyring.nodes.contains(name)) {
-      (keyring.nodes[name] = *known).secret_id = io::secret_id(keyring.secrets.back());
-    }
+    if (is_shared(*known) && (newest > 1 || !arguments.keep_newest))
+      bring_up_to(keyring, name, *known);
     const auto found = keyring.nodes.find(name);
     if (found == keyring.nodes.end()) continue;
     if (is_shared(*known) && !is_shared(found->second)) {
@@ -46,7 +60,7 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
     sites.push_back(keyring.site.name);
     if (!is_shared(found->second)) owners.push_back(file.string());
     if (arguments.keep_newest) {
-      any |= revoke_older_keys(found->second, known->issued);
+      any |= revoke_older_keys(found->second, newest);
     } else {
       io::revoke_all_keys(found->second, date_s());
     }
@@ -65,8 +79,7 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
   if (!arguments.keep_newest)
     return fmt::format("Revoked every key of {}{}.\n{}", name, where, rest);
   if (any) {
-    return fmt::format("Revoked {} up to generation {}{}.\n{}", name, known->issued - 1, where,
-                       rest);
+    return fmt::format("Revoked {} up to generation {}{}.\n{}", name, newest - 1, where, rest);
   }
   return fmt::format(
       "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "

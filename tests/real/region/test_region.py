@@ -3,6 +3,7 @@ reach only the hub, where the servers, the archive and the operator are."""
 import json
 import shutil
 import signal
+import tomllib
 import time
 
 import pytest
@@ -325,6 +326,60 @@ def test_a_shared_key_is_revoked_at_a_site_whose_master_is_from_before_it(make_s
         (hub.folder / "region/a.toml.issued").unlink()
     keys("revoke", "region", "zone")
     assert "revoked; shared" in keys("list", "region/a.toml")
+
+
+@pytest.mark.parametrize("revoked", [True, False])
+def test_a_narrowed_key_is_not_widened_once_its_site_is_removed(make_site, revoked):
+    hub, keys = masters(make_site, "abc")
+    keys("issue", "region", "guest", "--role", "operator")
+    keys("issue", "region", "guest", "--site", "c")
+    assert "for c." in keys("issue", "region", "guest")
+    if revoked:
+        keys("revoke", "region", "guest", "--keep-newest")
+    (hub.folder / "region/c.toml").unlink()
+    (hub.folder / "guest.key").unlink()
+    assert "for none of these sites" in keys("issue", "region", "guest")
+    assert "left-out" not in keys("list", "region")
+    assert "for a." in keys("issue", "region", "guest", "--site", "a")
+    assert "for a." in keys("issue", "region", "guest")
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_master_that_missed_a_shared_key_neither_drops_its_site_nor_keeps_an_older_key(
+        make_site, listed):
+    hub, keys = masters(make_site, "abc")
+    backups = [(hub.folder / "region/a.toml").read_text()]
+    for _ in range(3):
+        keys("issue", "region", "zone", "--role", "pool", "--site", "a", "--site", "b")
+        backups.append((hub.folder / "region/a.toml").read_text())
+    hub.write("region/a.toml", backups[listed])
+    (hub.folder / "region/a.toml.issued").unlink()
+    assert not listed or "does not say whether" in keys("issue", "region", "zone")
+    keys("revoke", "region", "zone", "--keep-newest")
+
+    def zone(text):
+        return next((node for node in tomllib.loads(text)["nodes"] if node["name"] == "zone"), {})
+
+    assert (zone((hub.folder / "region/a.toml").read_text()).get("revoked")
+            == zone(backups[-1])["generation"] - 1)
+
+
+def test_a_revocation_does_not_widen_a_shared_key(make_site):
+    _, keys = masters(make_site, "abc")
+    keys("issue", "region", "guest", "--role", "operator", "--site", "b")
+    keys("revoke", "region", "guest")
+    assert "for b." in keys("issue", "region", "guest")
+
+
+def test_a_key_does_not_overwrite_that_of_another_sites_namesake(make_site):
+    hub, keys = masters(make_site, "ab")
+    keys("issue", "region/a.toml", "picker", "--role", "robot")
+    first = (hub.folder / "picker.key").read_text()
+    assert "another --out" in keys("issue", "region/b.toml", "picker", "--role", "robot")
+    assert (hub.folder / "picker.key").read_text() == first
+    keys("rotate", "region/a.toml")
+    keys("retire", "region/a.toml", "--force")
+    assert "Wrote" in keys("issue", "region/a.toml", "picker")
 
 
 def test_a_shared_key_leaves_a_sites_own_namesake_alone(make_site):
