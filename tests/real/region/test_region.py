@@ -385,7 +385,7 @@ def test_a_key_does_not_overwrite_that_of_another_sites_namesake(make_site):
 def test_a_shared_key_leaves_a_sites_own_namesake_alone(make_site):
     hub, keys = masters(make_site, "abc")
     for name in "bc":
-        keys("issue", f"region/{name}.toml", "gpu", "--role", "server")
+        keys("issue", f"region/{name}.toml", "gpu", "--role", "server", "--out", f"{name}.key")
     assert "would displace" in keys("issue", "region", "gpu", "--all-sites")
     assert "for a, b." in keys("issue", "region", "gpu", "--site", "a", "--site", "b")
     assert "would displace" in keys("issue", "region", "gpu", "--all-sites")
