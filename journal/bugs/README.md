@@ -462,6 +462,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A hold that was sent just after DDS restarted was lost](hold-lost-as-dds-restarts.md) | fixed |
 | [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
+| [A large book of orders could not cross a thin line](many-orders-block-a-hold.md) | fixed |
 | [A late camera took a robot too far into a held area](late-camera-overruns-area-margin.md) | fixed |
 | [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |

@@ -65,13 +65,13 @@ void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark
     if (mark.has_outside_of()) robot.orders.outside_of = orders::Id{mark.outside_of()};
     robot.orders.binding = mark.has_binding() ? std::optional(mark.binding()) : std::nullopt;
   }
-  replica_.serve(now, robot.orders, robot.channel);
+  replica_.serve(now, robot.orders, robot.channel, robot.courier);
 }
 
 void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
   if (offer.has_orders()) replica_.on_mark(server.orders, offer.orders());
   replica_.on_server_heard(now, server.orders);
-  replica_.serve(now, server.orders, server.channel);
+  replica_.serve(now, server.orders, server.channel, server.courier);
 }
 
 void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& news) {
@@ -110,7 +110,7 @@ void Marshal::follow(Instant now) {
 void Marshal::serve_all(Instant now, bool hurry) {
   const auto serve = [&](auto& link) {
     if (hurry) link.orders.feed.hurry();
-    replica_.serve(now, link.orders, link.channel);
+    replica_.serve(now, link.orders, link.channel, link.courier);
   };
   std::ranges::for_each(fleet_.robots(), serve);
   std::ranges::for_each(pool_.servers(), serve);

@@ -259,14 +259,17 @@ void Replica::on_peer_news(Instant now, LinkId link, const wire::OrderNews& news
 void Replica::serve_peer(Instant now, Peer& peer) {
   wire::Channel* channel = mesh_.channel(peer.link);
   if (channel == nullptr || !peer.speaks || !peer.is_here(now)) return;
-  peer.feed.serve(now, peer.mark.digest() != book_.digest(), edition_, *channel);
+  wire::Courier* courier = &mesh_.courier(peer.link);
+  peer.feed.serve(now, peer.mark.digest() != book_.digest(), edition_, *channel, courier);
   // An operator tells each relay of a lift, so the history seldom has to follow the book.
   const bool lacks_history =
       peer.mark.digest() == book_.digest() && peer.mark.history() != history_.digest();
-  peer.history_feed.serve(now, lacks_history && history_.digest() != 0, history_news_, *channel);
+  peer.history_feed.serve(now, lacks_history && history_.digest() != 0, history_news_, *channel,
+                          courier);
   const bool has_other_members =
       peer.mark.members() != members_news_.order_news().members().digest();
-  peer.members_feed.serve(now, gives_orders() && has_other_members, members_news_, *channel);
+  peer.members_feed.serve(now, gives_orders() && has_other_members, members_news_, *channel,
+                          courier);
 }
 
 bool Replica::on_mark(OrderParty& party, const wire::OrderMark& mark) {
@@ -302,12 +305,13 @@ void Replica::on_server_news(Instant now, OrderParty& server, const wire::OrderN
   review(now);
 }
 
-void Replica::serve(Instant now, OrderParty& party, wire::Channel& channel) {
+void Replica::serve(Instant now, OrderParty& party, wire::Channel& channel,
+                    wire::Courier& courier) {
   // Each link gets each edition once, for its seal and its relays' names.
   const bool is_owed =
       !book_.empty() && (party.edition_sent != editions_ || (is_sure() && !party.sure));
   const bool behind = party.may_know_more || party.has != version_ || is_owed;
-  if (party.feed.serve(now, party.speaks && behind, edition_, channel))
+  if (party.feed.serve(now, party.speaks && behind, edition_, channel, &courier))
     party.edition_sent = editions_;
 }
 

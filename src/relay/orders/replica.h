@@ -39,7 +39,7 @@ class Replica {
   void on_server_heard(Instant now, const OrderParty& server);
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
   void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
-  void serve(Instant now, OrderParty& party, wire::Channel& channel);
+  void serve(Instant now, OrderParty& party, wire::Channel& channel, wire::Courier& courier);
 
   void on_saved(std::uint64_t digest, const Result<>& saved);
   // The keyring has changed.

@@ -28,6 +28,9 @@ wire::Channel* OperatorHandler::channel(LinkId link) {
 }
 
 void OperatorHandler::sweep(Instant now) {
+  for (auto& [link, caller] : callers_) {
+    if (caller.courier.busy()) caller.courier.on_timer(now, caller.channel);
+  }
   std::erase_if(callers_, [&](const auto& entry) {
     const bool silent = entry.second.heard < now - kForgetPeerAfter;
     if (silent) network_.close(entry.first);
@@ -36,9 +39,13 @@ void OperatorHandler::sweep(Instant now) {
 }
 
 bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope& message) {
+  Caller& caller = callers_.at(link);
+  if (message.has_receipt()) {
+    caller.courier.on_receipt(now, caller.channel, message.receipt());
+    return true;
+  }
   if (!message.has_order_request()) return false;
   const wire::OrderRequest& request = message.order_request();
-  Caller& caller = callers_.at(link);
   caller.heard = request.done() ? Instant::min() : now;
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
@@ -56,6 +63,9 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   const Replica& replica = parts_.replica;
   if (const orders::Book book = replica.book_with_aside(); request.digest() != book.digest())
     *report.mutable_book() = book.message();
+  // A hold must not wait for the book.
+  if ((request.audience() != 0 || request.has_give()) && is_large(report.book()))
+    report.clear_book();
   if (request.has_history() && request.history() != replica.history().digest()) {
     *report.mutable_history() = replica.history().message();
   }
@@ -74,8 +84,15 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   }
   if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
   report.mutable_region()->Add(region_.begin(), region_.end());
-  caller.channel.send(answer);
+  send(now, caller, answer);
   return true;
+}
+
+void OperatorHandler::send(Instant now, Caller& caller, const wire::Envelope& answer) {
+  if (!is_large(answer)) return caller.channel.send(answer);
+  // While an earlier answer is under way, an empty message keeps the caller from dialling anew.
+  if (caller.courier.busy()) return caller.channel.send(wire::Envelope());
+  caller.courier.send_surely(now, caller.channel, answer);
 }
 
 std::string OperatorHandler::why_it_waits(Instant now) const {

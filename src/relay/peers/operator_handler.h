@@ -34,9 +34,11 @@ class OperatorHandler {
     std::optional<Reserved> reserved;
     std::string change;       // Its last order or lift.
     BookVersion version = 0;  // One that has that change.
+    wire::Courier courier{wire::Courier::kAnyBurst};
   };
 
   Result<> pass_on_clearances(const wire::OrderRequest& request);
+  static void send(Instant now, Caller& caller, const wire::Envelope& answer);
   wire::OrderId reserve(Caller& caller, std::uint64_t audience);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
   [[nodiscard]] Result<> check_order(const wire::Order& order) const;

@@ -13,6 +13,9 @@ bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message)
       parts_.replica.on_peer_news(now, link, message.order_news());
       parts_.marshal.follow(now);
       return true;
+    case wire::Envelope::kReceipt:
+      parts_.mesh.courier(link).on_receipt(now, *parts_.mesh.channel(link), message.receipt());
+      return true;
     case wire::Envelope::kDirectory:
       parts_.mesh.on_directory(message.directory());
       return true;

@@ -32,6 +32,10 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
     parts_.marshal.on_news(now, robot, message.order_news());
     return true;
   }
+  if (message.has_receipt()) {
+    robot.courier.on_receipt(now, robot.channel, message.receipt());
+    return true;
+  }
   if (!message.has_frame()) return false;
   parts_.counts.add(Event::kFrameReceived);
   if (robot.on_frame(now, *message.mutable_frame())) {
