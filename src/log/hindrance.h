@@ -1,8 +1,10 @@
 // Why a robot gets no plans, in the words that its log, its console and the fleet's status share.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/record.pb.h"
 
@@ -16,5 +18,10 @@ bool is_an_order(Hindrance::Reason reason);
 bool is_base_fault(int reason);
 // A word for programs: its name in record.proto, in lower case.
 std::string code_of(Hindrance::Reason reason);
+
+// A set, with a bit for each reason. The bits are never stored.
+using Reasons = std::uint64_t;
+Reasons as_set(Hindrance::Reason reason);  // NONE gives the empty set.
+std::vector<Hindrance::Reason> members_of(Reasons set);
 
 }  // namespace leash::log

@@ -409,6 +409,21 @@ TEST_F(PilotTest, RefusalsNameAHoldOrAHaltAndNotAButtonThatNobodyPressed) {
   EXPECT_EQ(robot.refused(Refusal::kLocalStop), 0);
 }
 
+TEST_F(PilotTest, AHoldAndItsEndAreLoggedWhileTheCameraIsSilent) {
+  reach_top_speed();
+  board.run_for(3s);
+  const std::size_t before = logged(log::Record::kHindrance).size();
+  pilot.set_restraints("a hold");
+  for (const bool held : {true, false}) {
+    robot.local_stop = robot.only_held = held;
+    board.run_for(140ms);
+    const auto records = logged(log::Record::kHindrance);
+    ASSERT_EQ(records.size(), before + (held ? 1 : 2));
+    EXPECT_EQ(records.back().hindrance().reason(), log::Hindrance::CAMERA_SILENT);
+    EXPECT_EQ(records.back().hindrance().restraints(), held ? "a hold" : "");
+  }
+}
+
 TEST_F(PilotTest, TheLogBlamesARestraintOnlyWhileItStands) {
   reach_top_speed();
   robot.local_stop = true;

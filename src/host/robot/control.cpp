@@ -41,7 +41,8 @@ void Control::enter(const Event& event) {
   if (!robot_) start();
   for (guard::Report report; board_.take_report(report);) {
     if (report.local_stop && options_.stop_reason) {
-      robot_->pilot().set_stop_reason(options_.stop_reason());
+      robot_->pilot().set_stop_reason(options_.stop_reason(),
+                                      options_.take_stops ? options_.take_stops() : 0);
     }
     if ((report.local_stop || report.speed_limit_um_s == 0) && options_.standing) {
       robot_->pilot().set_restraints(options_.standing(true));

@@ -48,6 +48,7 @@ struct RobotOptions {
   robot::ObedienceOptions orders;  // With no `restrain`, the robot takes no part in orders.
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;     // As in MotorBase.
+  std::function<log::Reasons()> take_stops;                // As in CheckedBase.
   std::function<std::uint32_t()> add_pin;                  // As in CheckedBase.
   std::function<std::string()> inherited;                  // As in Restraints.
   std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.

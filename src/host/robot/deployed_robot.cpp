@@ -246,6 +246,7 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   RobotOptions options = config.options;
   options.pin = saved_pin_.at_start();
   options.stop_reason = [this] { return base_.stop_reason(); };
+  options.take_stops = [this] { return base_.take_stops(); };
   options.orders.store = orders_.open_copy(voice_.warn);
   options.orders.restrain = [this](const auto& change) { restraints_.change(change); };
   options.add_pin = [this] { return base_.add_pin(); };

@@ -81,11 +81,16 @@ std::string describe_stop(const TimedStop& stop) {
 
 // A plan waits for a sync too, which the relay counts with the model's time.
 std::string describe_hindrance(const Hindrance& hindrance) {
-  std::string words(describe(hindrance.reason()));
+  const bool is_ordered =
+      hindrance.restraints().find(rules_of(orders::Source::kOperator).words) != std::string::npos;
+  const auto words_of = [&](int reason) {
+    return is_ordered && reason == Hindrance::HELD
+               ? "it is held"
+               : describe(static_cast<Hindrance::Reason>(reason));
+  };
+  std::string words(words_of(hindrance.reason()));
+  for (const int other : hindrance.others()) words += fmt::format("; also, {}", words_of(other));
   if (!hindrance.restraints().empty()) {
-    const bool is_ordered =
-        hindrance.restraints().find(rules_of(orders::Source::kOperator).words) != std::string::npos;
-    if (is_ordered && hindrance.reason() == Hindrance::HELD) words = "it is held";
     return fmt::format("{} ({})", words, printable(hindrance.restraints()));
   }
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;

@@ -66,10 +66,11 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
 }
 
 void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
-                             std::string_view restraints) {
+                             std::string_view restraints, log::Reasons others) {
   constexpr std::size_t kMostBytes = 500;
   log::Hindrance& record = *note(now, log::Record::kHindrance).mutable_hindrance();
   record.set_reason(reason);
+  for (const log::Hindrance::Reason other : log::members_of(others)) record.add_others(other);
   if (!restraints.empty()) record.set_restraints(std::string(restraints.substr(0, kMostBytes)));
   if (sync_times_.median() > kCostlySync) record.set_sync_ms(sync_times_.median() / 1ms);
   if (reason == log::Hindrance::CAMERA_SILENT) {
@@ -77,7 +78,8 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   } else if (reason == log::Hindrance::LOG_FAILED || reason == log::Hindrance::LOG_STALLED) {
     record.set_awaited_since(grid_.tick_at(std::max(first_sent_at_, grid_.origin)));
   }
-  const bool was_ordered = std::exchange(ordered_to_stand_, log::is_an_order(reason));
+  const bool was_ordered =
+      std::exchange(ordered_to_stand_, log::is_an_order(reason) || others != 0);
   if ((was_ordered || ordered_to_stand_) && !closed_) prompt(now);
   if (reason != log::Hindrance::NONE && !closed_ && !failing_) {
     due_ = std::min(due_, now + kRidesWithin);

@@ -422,13 +422,24 @@ void Pilot::log_hindrance(Instant now) {
   if (reason == log::Hindrance::TOO_LATE || reason == log::Hindrance::NO_PLANS) {
     feed_.sync_by(now + feed_.sync_times().doubt_after());
   }
-  const std::string_view whose = log::is_an_order(reason) ? restraints_ : std::string_view();
+  const log::Reasons others = stops() & ~log::as_set(reason);
+  const std::string_view whose = stops() != 0 ? restraints_ : std::string_view();
   // A restraint ends a little before the tick that shows it, and that needs no record.
   if (!whose.empty()) restrained_until_ = now + 5 * kTickPeriod;
   const bool is_news = whose != logged_restraints_ && (!whose.empty() || now > restrained_until_);
-  if (std::exchange(logged_hindrance_, reason) == reason && !is_news) return;
+  if (std::exchange(logged_hindrance_, reason) == reason && others == logged_others_ && !is_news)
+    return;
+  logged_others_ = others;
   logged_restraints_ = whose;
-  feed_.note_hindrance(now, reason, camera_seen_at_, whose);
+  feed_.note_hindrance(now, reason, camera_seen_at_, whose, others);
+}
+
+log::Reasons Pilot::stops() const {
+  const log::Reasons limit =
+      speed_limit_um_s() == 0 ? log::as_set(log::Hindrance::ZERO_SPEED_LIMIT) : 0;
+  if (!local_stop_) return limit;
+  if (only_held_) return limit | log::as_set(log::Hindrance::HELD);
+  return limit | log::as_set(stop_reason_) | other_stops_;
 }
 
 log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {

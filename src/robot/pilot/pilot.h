@@ -81,8 +81,11 @@ class Pilot {
 
   // Why the relay sends no plans, if that is known. It only goes into the log.
   void set_relay_hindrance(log::Hindrance::Reason reason) { relay_cause_.set(reason); }
-  // Likewise, why the local stop is on in the reports that follow.
-  void set_stop_reason(log::Hindrance::Reason reason) { stop_reason_ = reason; }
+  // Likewise, why the local stop is on in the reports that follow, and what else would keep it on.
+  void set_stop_reason(log::Hindrance::Reason reason, log::Reasons others = 0) {
+    stop_reason_ = reason;
+    other_stops_ = others;
+  }
   // In words, for the log: the restraints that keep the robot at rest, and whose they are.
   void set_restraints(std::string words) { restraints_ = std::move(words); }
 
@@ -132,6 +135,8 @@ class Pilot {
   [[nodiscard]] wire::Motion motion(Instant now) const;
   // Why they would be, of the causes that lie in the robot itself.
   [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
+  // Every stop, halt and hold that stands, whichever hindrance comes first.
+  [[nodiscard]] log::Reasons stops() const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
   // A model's `done` has not reached the disk.
   [[nodiscard]] bool is_syncing_done() const { return feed_.has_unsynced(log::Record::kDone); }
@@ -226,6 +231,8 @@ class Pilot {
   Logged logged_ = Logged::kSilent;
   RelayCause relay_cause_;
   log::Hindrance::Reason stop_reason_ = log::Hindrance::LOCAL_STOP;
+  log::Reasons other_stops_ = 0;
+  log::Reasons logged_others_ = 0;
   log::Hindrance::Reason logged_hindrance_ = log::Hindrance::NONE;
   std::string restraints_;
   std::string logged_restraints_;

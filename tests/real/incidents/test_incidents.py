@@ -174,6 +174,18 @@ def test_the_briefest_press_of_a_parked_robots_stop_keeps_a_clip_and_a_hold_none
     assert not re.search("hold|held", clips(site, robot.log))
 
 
+def test_a_press_is_logged_and_filmed_under_a_fault_from_before_the_start(site):
+    (site.folder / "robot-1.log").mkdir()
+    (site.folder / "robot-1.log/base_overran").touch()
+    robot = site.robot("", FACING, log="keep_days = 1")
+    assert wait_for(lambda: robot.do("frames") > 15, 20)
+    assert robot.do("robot.halt().code") == "base_overran"
+    robot.do("robot.set_local_stop(True); robot.set_local_stop(False)")
+    assert wait_for(lambda: "local stop" in site.leash("log", "show", robot.log).stdout, 20)
+    assert wait_for(lambda: "local stop" in clips(site, robot.log), 20)
+    assert "faster" not in clips(site, robot.log)
+
+
 def test_a_robot_that_keeps_no_images_keeps_no_clips(site, archive):
     robot = site.robot().drives()
     robot.do("robot.mark('private')")

@@ -58,22 +58,23 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
 // A halt that the robot starts under, as the ROS bridge always does, is no incident.
 void Recorder::watch(Instant now, const robot::Pilot& pilot) {
   look_for_halt(now, pilot);
-  has_run_free_ |=
-      has_filmed_ && (hindrance_ == log::Hindrance::NONE || hindrance_ == log::Hindrance::HELD);
+  has_started_ = has_filmed_;
+  has_run_free_ |= has_filmed_ && halts_ == 0;
 }
 
 // A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
 void Recorder::look_for_halt(Instant now, const robot::Pilot& pilot) {
   using log::Hindrance;
   if (!on_halt_) return;
-  const Hindrance::Reason why = pilot.own_hindrance(now);
-  if (std::exchange(hindrance_, why) == why || !has_run_free_) return;
-  if (why == Hindrance::NONE || why == Hindrance::HELD || why == Hindrance::LOG_FAILED ||
-      why == Hindrance::LOG_STALLED ||
-      (why == Hindrance::CAMERA_SILENT && pilot.motion(now) != wire::HALTED)) {
-    return;
+  const log::Reasons before = halts_;
+  halts_ = (pilot.stops() | log::as_set(pilot.own_hindrance(now))) & ~log::as_set(Hindrance::HELD);
+  if (!has_started_) return;
+  for (const Hindrance::Reason why : log::members_of(halts_ & ~before)) {
+    // The others may be a start's waits for its base and its stop nodes, which show one by one.
+    if (!has_run_free_ && why != Hindrance::LOCAL_STOP && !log::is_base_fault(why)) continue;
+    if (why == Hindrance::LOG_FAILED || why == Hindrance::LOG_STALLED) continue;
+    if (why != Hindrance::CAMERA_SILENT || pilot.motion(now) == wire::HALTED) on_halt_(why);
   }
-  on_halt_(why);
 }
 
 void Recorder::on_admitted(std::uint64_t frame) {

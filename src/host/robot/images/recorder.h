@@ -36,8 +36,9 @@ class Recorder {
   KeepImage keep_image_;
   Film film_;
   OnHalt on_halt_;
-  log::Hindrance::Reason hindrance_ = log::Hindrance::NONE;
+  log::Reasons halts_ = 0;
   bool has_filmed_ = false;
+  bool has_started_ = false;  // A tick has followed the first frame.
   bool has_run_free_ = false;
   std::deque<retention::Shot> sent_;  // Those that plans may still come from, oldest first.
   std::uint64_t goal_digest_ = 0;

@@ -36,6 +36,13 @@ guard::Senses CheckedBase::sense() {
   senses.speed_limit_um_s = restraints.limit_um_s;
   senses.pins = pins_;
   const bool overran = overran_.is_set();
+  log::Reasons stops = senses.local_stop ? log::as_set(base_.stop_reason()) : 0;
+  if (overran) stops |= log::as_set(log::Hindrance::BASE_OVERRAN);
+  if (stops_slowly_.is_set()) stops |= log::as_set(log::Hindrance::BASE_STOPS_SLOWLY);
+  if (restraints.stopped) stops |= log::as_set(log::Hindrance::LOCAL_STOP);
+  if (restraints.held) stops |= log::as_set(log::Hindrance::HELD);
+  stops_ = stops;
+  stops_since_ |= stops;
   // A stopped robot is often pushed, and the stop is then the better explanation.
   if (stops_slowly_.is_set() && !overran) {
     senses.local_stop = true;

@@ -10,6 +10,7 @@
 #include "host/robot/motors/motor_base.h"
 #include "host/robot/motors/restraints.h"
 #include "io/clock.h"
+#include "log/hindrance.h"
 
 namespace leash::host {
 
@@ -35,6 +36,9 @@ class CheckedBase final : public MotorBase {
     const Instant time = rested_at_;
     return time == kNever ? std::nullopt : std::optional(time);
   }
+
+  // Every stop, halt and hold that stands, or has stood since the last call. For one thread.
+  log::Reasons take_stops() { return stops_since_.exchange(0) | stops_; }
 
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
@@ -62,6 +66,8 @@ class CheckedBase final : public MotorBase {
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
   boost::lockfree::spsc_queue<robot::TimedStop, boost::lockfree::capacity<16>> timed_stops_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
+  std::atomic<log::Reasons> stops_ = 0;
+  std::atomic<log::Reasons> stops_since_ = 0;
 };
 
 }  // namespace leash::host
