@@ -321,6 +321,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One bad sector hid the rest of its segment](bad-sector-hides-rest-of-segment.md) | fixed |
 | [One dropped call kept a robot from refilling its archive](lost-reply-leaves-archive-unfilled.md) | fixed |
 | [One failed read made the archive drop a sound manifest](one-read-error-forgets-manifest.md) | fixed |
+| [One reason to stand hid the others](halt-hides-later-stop.md) | fixed |
 | [One unreadable file stopped all of a robot's archiving](archive-bad-sector-blocks-all.md) | fixed |
 | [Past frames never grew too old](past-frames-never-age.md) | fixed |
 | [Pruning a swapped board's segments of 0.3.0 read as damage](old-manifest-false-damage.md) | fixed |
