@@ -45,7 +45,8 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   const std::span sealed = std::span(segments).first(segments.size() - (has_open ? 1 : 0));
   const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
   if (archive != nullptr) {
-    const bool has_new = std::ranges::any_of(sealed, is_new);
+    const bool has_new =
+        std::ranges::any_of(sealed, is_new) || (has_open && segments.back().name != open_.name);
     // The newest copy is the first to go if the archive's disk is replaced or restored. It goes by
     // the size alone, so neither end reads it, and only when there is a call anyway.
     const auto newest = std::find_if_not(sealed.rbegin(), sealed.rend(), is_new);

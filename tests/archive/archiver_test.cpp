@@ -378,6 +378,16 @@ TEST_F(RunningRobot, FindsAnySegmentThatTheArchiveLacksAtItsExit) {
   }
 }
 
+TEST(Archiving, FindsALossInTheCallThatFirstSendsItsOpenSegment) {
+  Site site;
+  Archiver archiver(site.robot, BootId{6}, 24h);
+  ASSERT_TRUE(archiver.run(&site.link.emplace(site.archive)));
+  for (const auto& [name, bytes] : files_of(site.archive)) ASSERT_TRUE(site.archive.remove(name));
+  log::rig::Drive(site.robot, {.boot = 6}).run(5s);
+  ASSERT_TRUE(archiver.run(&site.link.emplace(site.archive)));
+  EXPECT_EQ(segments_of(site.archive).size(), 5);
+}
+
 TEST(Archiving, ChecksCopiesInTheFirstCallOfABoot) {
   Site site;
   ASSERT_TRUE(site.run(24h));
