@@ -82,7 +82,7 @@ class Bench {
       const double mean = delayed_.front();
       const double reading = mean + drive.bias + drive.noise * normal();
       Odometry given{now_, drive.turns ? 0 : reading, drive.turns ? reading : 0};
-      if (spoil(given)) check.on_odometry(given.stamp, given.linear_m_s, given.angular_rad_s);
+      if (spoil(given)) check.on_odometry(now_, given.stamp, given.linear_m_s, given.angular_rad_s);
       overran |= check.take_overrun();
       slow |= check.take_slow_stops();
       if (const auto stop = check.take_stop()) stops.push_back(*stop);
@@ -426,11 +426,11 @@ TEST(FollowingCheck, AMeanThatWasPausedMayShowItsOldSpeedsButARunawayIsStillFoun
     Instant now{1h};
     for (int loop = 0; loop < 200; ++loop, now += 10ms) {
       if (loop % 2 == 0) check.on_command(now, {800'000, 0}, Source::kPlan);
-      check.on_odometry(now, 0.8, 0);
+      check.on_odometry(now, now, 0.8, 0);
     }
     now += 1s;
     for (int loop = 1; loop <= 35; ++loop, now += 10ms) {
-      check.on_odometry(now, runs_away ? 0.8 : 0.08 * std::max(10 - loop, 0), 0);
+      check.on_odometry(now, now, runs_away ? 0.8 : 0.08 * std::max(10 - loop, 0), 0);
     }
     EXPECT_EQ(check.take_overrun(), runs_away);
   }
