@@ -43,11 +43,27 @@ blurred a short, slow lease into the brake before it, twice in 733 stops. So one
 Taking the commands' own roughness off the odometry's was built, and lost. On a ride that is all jolts, it halted a base of 530 ms in 81% of its stops, against 47%, and
 one of 470 ms in 27%, against 1%. But it also halted sound bases at the edge of `lag_ms`: motors of 100 ms behind a mean of 200 ms went from 0 to 26 times in 493 eased stops.
 
+## Roughness that was commanded
+
+[Uneven plans excused every slow stop](bugs/uneven-plans-excuse-slow-stops.md). So the commands' bends are now fitted to the odometry's, at the best delay within `lag_ms` and
+the best share, and only the rest is roughness. Unlike a subtraction, a fit cannot hide noise that has nothing to do with the commands. False halts are those of the 17 sound
+drives on four rides: steady, slowing before an ease, uneven, and all jolts. The last two columns are the mean stops to a halt on the uneven ride, at 50 Hz with noise of 0.01 m/s.
+
+| rule | false halts in a million stops | a base of 530 ms | of 470 ms |
+| --- | --- | --- | --- |
+| every bend is roughness | 0 | none in 100 | none in 100 |
+| the fit, and a stop that only the doubt excuses adds 15 ms | 47 | 1.6 | 4.2 |
+| that, with more doubt after a plan that slowed | 37 | 1.6 | 4.2 |
+| the fit, and such a stop adds 5 ms | 10 | 1.6 | 5.4 |
+| **that, with more doubt after a plan that slowed** | 4 | 1.6 | 5.4 |
+
+The false halts that remain are on counts of 3.5 cm at 10 Hz, and on noisy turns that reach only 60% of their commands.
+
 ## What it does not find
 
 - At the default lag, falls of up to about 430 ms, which a filter could explain. A lower `lag_ms` finds them, and the export now shows what to set.
 - Stops that a fresh plan cuts short, or follows within about 0.2 s of rest. At expiry 500 that is most.
 - Stops from under three times the noise, and wheels that slide.
-- A ride that is all jolts counts as rough, so it needs slower stops, or more of them: about two of 530 ms, and over a hundred of 470.
+- A ride that is all jolts is still a little rough, so it needs one or two stops of 530 ms, and three to five of 470.
 
 It changes no command of a sound robot, so it costs no metres.

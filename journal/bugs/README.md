@@ -10,6 +10,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A short stall costs a tick when a plan starts soon after a freeze](stall-after-a-late-start-costs-a-tick.md) | open |
 | [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
+| [A base that acted 0.7 s late lunged every few seconds, and no fault was latched](late-base-never-latches.md) | fixed |
 | [A base that only knows a timeout applies a stale command](known-c30-late-write.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A board that restarted at once lost its first tick on a keeper](quick-restart-loses-first-tick.md) | fixed |
 | [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
@@ -37,6 +38,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
 | [Jitter put a brake's first command past the expiry](jitter-delays-first-brake.md) | fixed |
 | [Odometry that could not be judged switched the base's check off](old-odometry-stamps-disable-check.md) | fixed |
+| [Odometry that proved nothing passed for fresh](frozen-odometry-stamp-ahead-passes.md) | fixed |
+| [Odometry with gaps switched the timing of stops off](sparse-odometry-times-no-stop.md) | fixed |
 | [On a pty or UDP, a stalled reader got every stale command](stalled-reader-gets-backlog.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [One failed write could stop a robot for good](unsent-command-far-time.md) | fixed |
 | [One infinite odometry reading latched a false base fault](infinite-odometry-latches-fault.md) | fixed |
@@ -44,6 +47,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One lost command of a brake made all the rest late](one-lost-brake-makes-the-rest-late.md) | fixed |
 | [One lost frame cost a robot on a keeper a full stop, and a slow link went unnamed](keeper-loss-costs-a-stop.md) | fixed |
 | [One pause made a robot on a steady link lose ticks long afterwards](one-pause-spoils-steady-link.md) | fixed |
+| [One wild reading latched a fault of the brakes](wrapped-counter-latches-brake-fault.md) | fixed |
+| [Plans whose speeds varied excused every slow stop](uneven-plans-excuse-slow-stops.md) | fixed |
 | [Shortened steps after lost commands sped a base up, or drew its stop out](lost-commands-draw-stop-out.md) | fixed |
 | [Starting a multiprocessing worker made a Python robot skip ticks](fork-skips-ticks.md) | fixed |
 | [The C++ example got a lasting base fault from a pause](example-faults-after-pause.md) | fixed |

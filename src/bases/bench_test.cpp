@@ -282,19 +282,20 @@ std::string ask_consent(Attendant& attendant, const guard::Limits& limits) {
 
 }  // namespace
 
-void BenchOdometry::add(Instant measured, Duration age, double linear_m_s, double angular_rad_s) {
+void BenchOdometry::add(Instant stamp, Duration age, double linear_m_s, double angular_rad_s) {
   const auto micro = [](double speed) {
     return static_cast<std::int32_t>(std::clamp(speed, -1e3, 1e3) * 1e6);
   };
   const std::lock_guard lock(mutex_);
-  if (!std::isfinite(linear_m_s + angular_rad_s)) return;
-  if (!readings_.empty() && measured <= readings_.back().measured) return;
+  const auto admitted = gate_.admit(stamp + age, stamp, linear_m_s, angular_rad_s);
+  if (!admitted) return;
+  const Instant measured = *admitted;
   if (!readings_.empty()) {
     way_m_ +=
         linear_m_s * to_seconds(std::min(measured - readings_.back().measured, kOdometryLasts));
   }
   readings_.push_back({measured, {micro(linear_m_s), micro(angular_rad_s)}});
-  ages_.push_back(age);
+  ages_.push_back(std::max(age, 0us));
 }
 
 Duration BenchOdometry::least_age() const {

@@ -11,6 +11,7 @@
 
 #include "bases/bench_findings.h"
 #include "host/robot/motors/motor_base.h"
+#include "host/robot/motors/odometry_gate.h"
 #include "io/clock.h"
 #include "keeper/link.h"
 
@@ -31,10 +32,9 @@ class Attendant {
 // Any thread may call it.
 class BenchOdometry {
  public:
-  // A reading that is not finite, or not newer than the last, is left out.
   // `age` is how old its stamp made it on arrival. The stamps' clock may be behind by the least
   // such age, which would make stops look quicker.
-  void add(Instant measured, Duration age, double linear_m_s, double angular_rad_s);
+  void add(Instant stamp, Duration age, double linear_m_s, double angular_rad_s);
   [[nodiscard]] std::vector<keeper::Odometry> between(Instant from, Instant until) const;
   // Of the latest readings.
   [[nodiscard]] Duration least_age() const;
@@ -43,6 +43,7 @@ class BenchOdometry {
 
  private:
   mutable std::mutex mutex_;
+  host::OdometryGate gate_;
   double way_m_ = 0;
   boost::circular_buffer<keeper::Odometry> readings_{4096};
   boost::circular_buffer<Duration> ages_{64};

@@ -85,7 +85,13 @@ void DescriptorBase::add_odometry(RobotClock::time_point measured, double linear
                                   double angular_rad_s) {
   const bool still = std::abs(linear_m_s) <= options_.rest_speed &&
                      std::abs(angular_rad_s) <= options_.rest_turn_rate;
-  seen_at_rest_ = still ? std::min(measured, RobotClock::now()) : RobotClock::time_point::min();
+  const std::lock_guard lock(adding_);
+  const Instant now(RobotClock::now().time_since_epoch());
+  const std::optional<Instant> admitted =
+      gate_.admit(now, Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+  if (!still) seen_at_rest_ = RobotClock::time_point::min();
+  if (!admitted) return;
+  if (still) seen_at_rest_ = RobotClock::time_point(admitted->time_since_epoch());
 }
 
 bool DescriptorBase::at_rest() noexcept {

@@ -3,12 +3,14 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "bases/port.h"
 #include "bases/worker.h"
+#include "host/robot/motors/odometry_gate.h"
 #include "host/unforked.h"
 #include "leash/robot.h"
 
@@ -42,6 +44,8 @@ class DescriptorBase final : public MotorBase, public host::Unforked {
   const std::string format_;
   const DescriptorOptions options_;
   Port port_;
+  std::mutex adding_;
+  host::OdometryGate gate_;
   std::atomic<RobotClock::time_point> seen_at_rest_ = RobotClock::time_point::min();
   RobotClock::time_point told_to_move_ = RobotClock::time_point::min();
   RobotClock::time_point accept_by_;  // Of the last command.

@@ -35,10 +35,8 @@ void BaseTest::add_odometry(RobotClock::time_point measured, double linear_m_s,
   if (const auto& base = parts_->setup.descriptor) {
     base->add_odometry(measured, linear_m_s, angular_rad_s);
   }
-  const RobotClock::time_point now = RobotClock::now();
-  measured = std::min(measured, now);
-  parts_->odometry.add(Instant(measured.time_since_epoch()), now - measured, linear_m_s,
-                       angular_rad_s);
+  parts_->odometry.add(Instant(measured.time_since_epoch()), RobotClock::now() - measured,
+                       linear_m_s, angular_rad_s);
 }
 
 std::string BaseTest::run(int trials) {

@@ -37,7 +37,7 @@ constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
      "or collision monitor overrides them"},
     {Hindrance::BASE_UNWATCHED,
      "the odometry has ceased or cannot be judged, so check that its speeds are numbers in SI "
-     "units, and that its stamps advance on the robot's clock"},
+     "units, that its stamps advance on the robot's clock, and that it comes ten times a second"},
     {Hindrance::KEEPER_UNHEARD, "the motor controller's keeper does not answer"},
     {Hindrance::KEEPER_LINK_POOR,
      "the link to the motor controller's keeper is too slow, or loses commands"},

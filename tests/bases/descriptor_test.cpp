@@ -157,6 +157,18 @@ TEST_F(Descriptor, OdometryThatIsStampedAheadShowsRestAsOfNow) {
   take();
 }
 
+TEST_F(Descriptor, AFrozenReadingShowsNoRestThoughItIsStampedAhead) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
+  const RobotClock::time_point stamp = RobotClock::now() + 1h;
+  base.add_odometry(stamp, 0, 0);
+  base.send(due_in(1h));
+  EXPECT_NE(take(), "");
+  std::this_thread::sleep_for(1ms);
+  base.add_odometry(stamp, 0, 0);
+  EXPECT_FALSE(base.at_rest());
+}
+
 TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
   open_loopback(SOCK_STREAM);
   DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});

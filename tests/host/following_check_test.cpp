@@ -482,5 +482,141 @@ TEST(FollowingCheck, OneImpossibleReadingIsNoFaultOfTheBase) {
   }
 }
 
+TEST(FollowingCheck, ACounterThatWrapsOnceIsNoFaultButARunawayIs) {
+  for (const double speed : {-12.0, 12.0}) {
+    for (const Duration lasts : {20ms, 40ms}) {
+      Bench bench({});
+      bench.run(0.5, 1s);
+      bench.spoil = changing([=](Odometry& reading) { reading.linear_m_s = speed; });
+      bench.run(0.5, lasts);
+      bench.spoil = kSound;
+      stop_from(bench, 0.5, 100ms);
+      EXPECT_EQ(bench.fault().has_value(), lasts > 20ms) << speed;
+      EXPECT_EQ(bench.overran, lasts > 20ms) << speed;
+      EXPECT_GT(bench.fastest, 0.49);
+    }
+  }
+}
+
+TEST(FollowingCheck, StampsOfAClockThatIsAheadCountOnlyWhileTheyRise) {
+  Bench bench({});
+  for (const Duration ahead : {100h, 50h}) {  // That clock may be set back.
+    bench.spoil = changing([=](Odometry& reading) { reading.stamp += ahead; });
+    bench.run(0.5, 2s);
+    ASSERT_FALSE(bench.fault());
+  }
+  bench.spoil = changing([](Odometry& reading) { reading.stamp = Instant(200h); });
+  bench.run(0.5, 1100ms);
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_UNWATCHED);
+  EXPECT_GT(bench.fastest, 0.49);
+}
+
+TEST(FollowingCheck, StampsThatAreOverASecondOldNeverEndTheHalt) {
+  for (const Duration behind : {Duration(1200ms), Duration(400'000h)}) {
+    Bench bench({});
+    bench.spoil = changing([=](Odometry& reading) { reading.stamp -= behind; });
+    bench.run(0.5, 1500ms);
+    EXPECT_GT(std::exchange(bench.fastest, 0), 0.49);
+    bench.run(0.5, 10s);
+    EXPECT_LT(bench.fastest, 1e-3);
+    EXPECT_EQ(bench.fault(), Hindrance::BASE_UNWATCHED);
+  }
+}
+
+// How often a base that obeys so late sets off, before it is blamed.
+int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late) {
+  FollowingCheck check({});
+  std::deque<Velocity> queue(ticks_late);
+  int runs = 0;
+  for (Instant now{1h}; now < Instant(61min) && !check.take_overrun(); now += kTickPeriod) {
+    const bool halted = check.astray(now);
+    queue.push_back(guard::step_toward({}, queue.back(), {halted ? 0 : speed, 0}));
+    check.on_command(now, queue.back(), halted ? Source::kBrake : Source::kPlan);
+    runs += queue[0] == Velocity{} && queue[1] != Velocity{};
+    queue.pop_front();
+    check.on_odometry(now, now, queue.front().linear_um_s / 1e6, 0);
+  }
+  return runs;
+}
+
+TEST(FollowingCheck, ABaseThatActsLateIsBlamedForOneLongRunOrTwoShortOnes) {
+  for (const std::size_t ticks_late : {35, 75, 125}) {
+    EXPECT_EQ(runs_of_a_late_base(900'000, ticks_late), 1) << ticks_late;
+    EXPECT_EQ(runs_of_a_late_base(300'000, ticks_late), 2) << ticks_late;
+  }
+}
+
+TEST(FollowingCheck, ARobotMayBounceBackFromEachBlockedStart) {
+  Bench bench({.gain = 0});
+  for (int start = 0; start < 5; ++start) {
+    bench.run(0.5, 700ms);
+    ASSERT_EQ(bench.fault(), Hindrance::BASE_ASTRAY);
+    bench.drive.bias = -0.4;
+    bench.run(0, 300ms);
+    bench.drive.bias = 0;
+    bench.run(0, 4s);
+    ASSERT_FALSE(bench.fault());
+  }
+}
+
+TEST(TimedStops, OneLostReadingAt10HzHidesNoStop) {
+  for (const double takes_s : {0.25, 0.53}) {
+    for (int count = 0; count < 5; ++count) {
+      Bench bench({.limiter_per_s2 = 1 / takes_s, .loops_a_reading = 11});
+      bench.spoil = [count](Odometry&) mutable { return ++count % 5 != 0; };
+      stop_from(bench, 1, 2s);
+      EXPECT_EQ(bench.stops.size(), 1);
+      EXPECT_EQ(bench.slow, takes_s > 0.3) << count;
+    }
+  }
+}
+
+TEST(TimedStops, OdometryThatHidesThreeStopsHaltsTheRobotUntilItsGapsCease) {
+  Bench bench({.loops_a_reading = 30});
+  stop_from(bench, 1);
+  stop_from(bench, 1);
+  EXPECT_FALSE(bench.fault());
+  stop_from(bench, 1);
+  bench.run(1, 10s);
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_UNWATCHED);
+  bench.drive = {};
+  stop_from(bench, 1, 4s);
+  EXPECT_FALSE(bench.fault());
+  EXPECT_EQ(bench.stops.size(), 1);
+}
+
+void stop_from_uneven_plans(Bench& bench) {
+  const double top = bench.drive.turns ? 1.5 : 1;
+  for (int plan = 0; plan < 10; ++plan) bench.run(plan % 2 == 0 ? top : 0.7 * top, 200ms);
+  stop_from(bench, top, 200ms);
+}
+
+TEST(TimedStops, UnevenPlansExcuseNoSlowStopAndBlameNoSoundBase) {
+  Bench loaded({.limiter_per_s2 = 1 / 0.53});
+  stop_from_uneven_plans(loaded);
+  EXPECT_EQ(loaded.fault(), Hindrance::BASE_STOPS_SLOWLY);
+  for (const Drive& drive : sound_drives()) {
+    Bench bench(drive);
+    for (int stop = 0; stop < 100; ++stop) stop_from_uneven_plans(bench);
+    EXPECT_FALSE(bench.fault());
+    EXPECT_GT(bench.fastest, 0.8);
+  }
+}
+
+TEST(TimedStops, AStopThatOnlyRoughOdometryExcusesClearsNothing) {
+  Bench bench({.limiter_per_s2 = 1 / 0.47});
+  stop_from(bench, 1);
+  bench.run(1, 1s);
+  for (int swing = 0; swing < 10; ++swing) {
+    bench.drive.bias = swing % 2 == 0 ? -0.3 : 0;
+    bench.run(1, 100ms);
+  }
+  bench.run(0, 1s);
+  ASSERT_FALSE(bench.stops.at(1).too_slow);
+  ASSERT_FALSE(bench.fault());
+  stop_from(bench, 1);
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_STOPS_SLOWLY);
+}
+
 }  // namespace
 }  // namespace leash::host

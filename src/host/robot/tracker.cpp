@@ -16,18 +16,21 @@ constexpr std::size_t kMostPointsWaiting = 64;
 }  // namespace
 
 void Tracker::add_pose(Instant now, Instant measured, std::span<const float> state) {
+  const std::lock_guard lock(mutex_);
   if (state.size() >= 3) add(now, poses_, {measured, {state[0], state[1], state[2]}}, false);
 }
 
 void Tracker::add_odometry(Instant now, Instant measured, double linear_m_s, double angular_rad_s) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<Instant> admitted = gate_.admit(now, measured, linear_m_s, angular_rad_s);
+  if (!admitted) return;
   const Values speeds{static_cast<float>(linear_m_s), static_cast<float>(angular_rad_s), 0};
-  add(now, speeds_, {std::min(measured, now), speeds},
+  add(now, speeds_, {*admitted, speeds},
       std::abs(speeds[0]) > speeds_.noise[0] || std::abs(speeds[1]) > speeds_.noise[1]);
 }
 
 void Tracker::add(Instant now, Series& series, Point point, bool moves) {
   if (point.measured > now || point.measured < now - kOldestPoint) return;
-  const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < point.values.size(); ++i) {
     if (!std::isfinite(point.values[i])) return;
     moves |= std::abs(point.values[i] - series.last.values[i]) > series.noise[i];

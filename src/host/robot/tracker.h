@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "host/robot/motors/odometry_gate.h"
 #include "robot/pilot/pilot.h"
 
 namespace leash::host {
@@ -32,9 +33,10 @@ class Tracker {
     std::vector<Point> waiting;
   };
 
-  void add(Instant now, Series& series, Point point, bool moves);
+  void add(Instant now, Series& series, Point point, bool moves);  // Under `mutex_`.
 
   std::mutex mutex_;
+  OdometryGate gate_;
   Series poses_{{0.01F, 0.01F, 0.01F}, {}, {}};
   Series speeds_{{0.02F, 0.05F, 0}, {}, {}};
   Instant due_ = kNever;

@@ -1,6 +1,5 @@
 #include "host/robot/motors/checked_base.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace leash::host {
@@ -20,12 +19,12 @@ CheckedBase::CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolera
 
 void CheckedBase::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
   const std::lock_guard lock(adding_);
-  readings_.push({std::min(measured, clock_.now()), linear_m_s, angular_rad_s});
+  readings_.push({clock_.now(), measured, linear_m_s, angular_rad_s});
 }
 
 guard::Senses CheckedBase::sense() {
   readings_.consume_all([this](const Reading& reading) {
-    check_.on_odometry(reading.measured, reading.linear_m_s, reading.angular_rad_s);
+    check_.on_odometry(reading.arrived, reading.stamp, reading.linear_m_s, reading.angular_rad_s);
   });
   if (check_.take_overrun()) overran_.set(true);
   if (check_.take_slow_stops()) stops_slowly_.set(true);

@@ -47,7 +47,8 @@ class CheckedBase final : public MotorBase {
 
  private:
   struct Reading {
-    Instant measured;
+    Instant arrived;
+    Instant stamp;
     double linear_m_s = 0;
     double angular_rad_s = 0;
   };

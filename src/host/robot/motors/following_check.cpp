@@ -16,13 +16,12 @@ constexpr Duration kLongestBurst = 190ms;
 constexpr double kSteadySlackS = 0.125;
 // A reading says little of the time before this.
 constexpr Duration kLongestStep = 200ms;
-// A robot that bounces off what blocked it says nothing of its brakes.
-constexpr Duration kBounce = 2s;
+// A robot that bounces off what blocked it says nothing of its brakes. A bounce begins within this
+// time, and goes no further than this times the noise: 16 cm by default.
+constexpr Duration kBounceWithin = 2s;
+constexpr double kBounceS = 2;
 constexpr Duration kHold = 3s;
 constexpr Duration kLongestUnwatched = 1s;
-// No base is this fast. A counter has wrapped, or the driver has divided by zero.
-constexpr double kImpossibleMS = 20;
-constexpr double kImpossibleRadS = 100;
 
 }  // namespace
 
@@ -33,15 +32,22 @@ void FollowingCheck::Span::include(Velocity velocity) {
   }
 }
 
+double FollowingCheck::Step::most() const { return std::max(1.1 * high, 0.0); }
+
+double FollowingCheck::Step::distance_over() const { return (speed - most() - noise) * seconds; }
+
+// Counts that were held back for up to `lag` may come all at once.
+double FollowingCheck::Step::slack(Duration lag) const {
+  return noise * kSlackS + most() * to_seconds(lag);
+}
+
 bool FollowingCheck::Excess::add(const Step& step, Duration lag) {
-  const double most = std::max(1.1 * step.high, 0.0);
-  const double over = step.speed - most - step.noise;
+  const double over = step.distance_over();
   if (sum == 0) since = step.at;
-  sum = std::max(sum + over * step.seconds, 0.0);
+  sum = std::max(sum + over, 0.0);
   growing_since = over > 0 ? std::min(growing_since, step.at) : kNever;
   if (growing_since < step.at - kLongestBurst) return sum > step.noise * kSteadySlackS;
-  // Counts that were held back for up to `lag` may come all at once.
-  return sum > step.noise * kSlackS + most * to_seconds(lag);
+  return sum > step.slack(lag);
 }
 
 bool FollowingCheck::Shortfall::add(const Step& step) {
@@ -61,19 +67,16 @@ void FollowingCheck::on_command(Instant sent, Velocity velocity, guard::Source s
   if (unwatched_commands_) ++*unwatched_commands_;
 }
 
-void FollowingCheck::on_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
+void FollowingCheck::on_odometry(Instant arrived, Instant stamp, double linear_m_s,
+                                 double angular_rad_s) {
   unwatched_commands_ = unwatched_commands_.value_or(0);
-  const bool possible =
-      std::abs(linear_m_s) < kImpossibleMS && std::abs(angular_rad_s) < kImpossibleRadS;
+  const std::optional<Instant> admitted = gate_.admit(arrived, stamp, linear_m_s, angular_rad_s);
+  if (!admitted) return;
+  const Instant measured = *admitted;
   const std::optional<Span> span = commands_before(measured);
-  if (!possible || !span || measured <= measured_at_) return;
-  const Duration passed = measured - measured_at_.value_or(measured);
-  measured_at_ = measured;
-  unwatched_commands_ = std::ranges::count_if(sent_, [&](const Sent& command) {
-    return command.at > measured && command.velocity != Velocity{};
-  });
+  if (!span) return;
   // A filter that was paused still holds the speeds from before, so its lag counts from its waking.
-  if (passed > kLongestStep) {
+  if (measured - measured_at_.value_or(measured) > kLongestStep) {
     before_gap_ = last_told_;
     gap_shows_until_ = measured + tolerance_.lag;
   }
@@ -83,45 +86,89 @@ void FollowingCheck::on_odometry(Instant measured, double linear_m_s, double ang
     told.include(before_gap_.high);
   }
   const std::array speeds{linear_m_s, angular_rad_s};
-  // What moves a robot that has just been blocked says nothing of its brakes.
-  if (blocked_at_ < measured - kBounce) stops_.on_odometry(measured, speeds);
-  bool still = true;
-  bool behind = false;
-  for (std::size_t way = 0; way < excess_.size(); ++way) {
+  const Steps steps = steps_of(measured, speeds, told);
+  measured_at_ = measured;
+  if (is_lone_leap(steps)) return;
+  unwatched_commands_ = std::ranges::count_if(sent_, [&](const Sent& command) {
+    return command.at > measured && command.velocity != Velocity{};
+  });
+  // Wheels that stood have no stop to time.
+  if (blocked_at_ >= measured - kBounceWithin) stops_.forget_stop();
+  stops_.on_odometry(measured, speeds);
+  judge(steps, told.unbroken);
+}
+
+FollowingCheck::Steps FollowingCheck::steps_of(Instant measured, StopTimer::Speeds speeds,
+                                               const Span& told) const {
+  const Duration passed = measured - measured_at_.value_or(measured);
+  Steps steps;
+  for (std::size_t way = 0; way < steps.size(); ++way) {
     const auto axis = kAxes[way / 2];
     const double unit = way % 2 == 0 ? 1e-6 : -1e-6;
     const double one_end = told.low.*axis * unit;
     const double other_end = told.high.*axis * unit;
-    const Step step{.at = measured,
-                    .seconds = to_seconds(std::min(passed, kLongestStep)),
-                    .speed = speeds[way / 2] * (way % 2 == 0 ? 1 : -1),
-                    .low = std::min(one_end, other_end),
-                    .high = std::max(one_end, other_end),
-                    .noise = tolerance_.noise.*axis * 1e-6};
-    behind |= shortfall_[way].add(step);
+    steps[way] = {.at = measured,
+                  .seconds = to_seconds(std::min(passed, kLongestStep)),
+                  .speed = speeds[way / 2] * (way % 2 == 0 ? 1 : -1),
+                  .low = std::min(one_end, other_end),
+                  .high = std::max(one_end, other_end),
+                  .noise = tolerance_.noise.*axis * 1e-6};
+  }
+  return steps;
+}
+
+// A counter that wraps gives one such reading, and a runaway gives a second.
+bool FollowingCheck::is_lone_leap(const Steps& steps) {
+  const auto leaps = [&](const Step& step) {
+    return step.distance_over() > step.slack(tolerance_.lag);
+  };
+  const Instant at = steps.front().at;
+  return std::ranges::any_of(steps, leaps) && std::exchange(leapt_at_, at) < at - kHold;
+}
+
+void FollowingCheck::judge(const Steps& steps, bool unbroken) {
+  const Instant measured = steps.front().at;
+  std::array<Rebound, 4> if_blocked{};
+  bool still = true;
+  bool behind = false;
+  for (std::size_t way = 0; way < steps.size(); ++way) {
+    const Step& step = steps[way];
+    behind |= if_blocked[way].was_told = shortfall_[way].add(step);
+    rebounds_[way].distance += std::max(step.distance_over(), 0.0);
     if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
-      overran_ |= blames_the_base(excess.since);
+      overran_ |= blames_the_base(excess.since, step, rebounds_[way]);
       // While there are no commands, the guard already waits for rest.
-      if (told.unbroken) held_until_ = measured + kHold;
+      if (unbroken) held_until_ = measured + kHold;
       excess.sum = 0;
     }
+    if (step.low > 0 && step.speed > step.noise && !astray(measured)) lunged_at_ = kNever;
     still &= step.speed <= step.noise;
   }
   if (behind) held_until_ = measured + kHold;
   if (still) still_at_ = measured;
-  if (still && behind) blocked_at_ = measured;
+  if (still && behind) {
+    blocked_at_ = measured;
+    rebounds_ = if_blocked;
+  }
 }
 
 bool FollowingCheck::unwatched() const {
-  return unwatched_commands_.value_or(0) >= kLongestUnwatched / kTickPeriod;
+  return unwatched_commands_.value_or(0) >= kLongestUnwatched / kTickPeriod || stops_.is_blind();
 }
 
 bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
 
-// A robot that is pushed while it stands says nothing of its brakes either.
-bool FollowingCheck::blames_the_base(Instant since) const {
-  const bool driven = driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);
-  return driven && blocked_at_ < since - kBounce;
+bool FollowingCheck::blames_the_base(Instant since, const Step& step, const Rebound& rebound) {
+  const bool is_small = rebound.distance <= step.noise * kBounceS;
+  // A base that acts late seems blocked, and then makes the run that it was told to. One short run
+  // may be a bump.
+  if (rebound.was_told && blocked_at_ >= since - kHold) {
+    lunged_at_ = std::min(lunged_at_, step.at);
+    return !is_small || lunged_at_ < blocked_at_;
+  }
+  if (is_small && blocked_at_ >= since - kBounceWithin) return false;
+  // A robot that is pushed while it stands says nothing of its brakes either.
+  return driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);
 }
 
 // After a gap in the commands, the base may keep to the last for up to kStopWithin.

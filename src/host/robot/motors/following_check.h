@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "guard/limits.h"
+#include "host/robot/motors/odometry_gate.h"
 #include "host/robot/motors/stop_timer.h"
 #include "log/record.pb.h"
 
@@ -22,7 +23,7 @@ class FollowingCheck {
 
   // Both in order of time.
   void on_command(Instant sent, Velocity velocity, guard::Source source);
-  void on_odometry(Instant measured, double linear_m_s, double angular_rad_s);
+  void on_odometry(Instant arrived, Instant stamp, double linear_m_s, double angular_rad_s);
 
   // True once after the base has overrun its commands. It cannot be relied on to stop.
   bool take_overrun();
@@ -32,6 +33,7 @@ class FollowingCheck {
   // It has lately been blocked, pushed or deaf, and will be tried again from rest.
   [[nodiscard]] bool astray(Instant now) const { return now < held_until_; }
   // It has given odometry, but has since driven for a second with none that could be judged.
+  // Or its odometry has too many gaps to time its stops.
   [[nodiscard]] bool unwatched() const;
 
   static constexpr Duration kMaxLag = 1s;
@@ -57,7 +59,13 @@ class FollowingCheck {
     double low = 0;
     double high = 0;
     double noise = 0;
+
+    [[nodiscard]] double most() const;
+    [[nodiscard]] double distance_over() const;
+    // The distance beyond the band that a burst of counts or a bump explains.
+    [[nodiscard]] double slack(Duration lag) const;
   };
+  using Steps = std::array<Step, 4>;  // Forward, backward, left and right.
   // Distance in one direction beyond the band.
   struct Excess {
     double sum = 0;
@@ -73,16 +81,26 @@ class FollowingCheck {
     Instant since;
     bool add(const Step& step);
   };
+  // One direction, since the base last stood though it was told to move.
+  struct Rebound {
+    bool was_told = false;  // To move this way.
+    double distance = 0;    // Beyond the band.
+  };
 
   [[nodiscard]] std::optional<Span> commands_before(Instant time) const;
-  [[nodiscard]] bool blames_the_base(Instant since) const;
+  [[nodiscard]] Steps steps_of(Instant measured, StopTimer::Speeds speeds, const Span& told) const;
+  bool is_lone_leap(const Steps& steps);
+  void judge(const Steps& steps, bool unbroken);
+  bool blames_the_base(Instant since, const Step& step, const Rebound& rebound);
 
   OdometryTolerance tolerance_;
+  OdometryGate gate_;
   StopTimer stops_;
   std::array<Sent, 2 * kMaxLag / kTickPeriod> sent_{};  // A ring.
   std::size_t next_ = 0;
-  std::array<Excess, 4> excess_{};  // Forward, backward, left and right.
+  std::array<Excess, 4> excess_{};  // In the order of Steps.
   std::array<Shortfall, 4> shortfall_{};
+  std::array<Rebound, 4> rebounds_{};
   std::optional<Instant> measured_at_;
   Span last_told_;                            // That the last reading was judged by.
   Span before_gap_;                           // The same, before the last gap in the readings,
@@ -90,6 +108,8 @@ class FollowingCheck {
   Instant driven_at_ = Instant::min();        // The last command that was not zero.
   Instant still_at_ = Instant::min();         // The last reading of rest.
   Instant blocked_at_ = Instant::min();       // The last of those that should have shown motion.
+  Instant leapt_at_ = Instant::min();         // The last that was too fast all by itself.
+  Instant lunged_at_ = kNever;  // The first run after a blocked start, since it last followed.
   Instant held_until_ = Instant::min();
   bool overran_ = false;
   std::optional<std::int64_t> unwatched_commands_;  // Those that moved it. None before any reading.

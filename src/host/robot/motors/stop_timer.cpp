@@ -16,7 +16,13 @@ constexpr Tick kSmoothing = 2;
 constexpr Tick kBefore = 6;
 // Counts may be held back for nearly this long, so a shorter rest is not believed.
 constexpr Tick kQuiet = 7;
-constexpr Duration kLongestOdometryGap = 200ms;
+// One lost reading at 10 Hz is bridged, give or take some jitter. That can draw a fall out.
+constexpr Duration kLeastBridge = 150ms;
+constexpr Duration kLongestOdometryGap = 230ms;
+constexpr Duration kBridgeDoubt = 30ms;
+// Longer gaps may hide this many stops. The robot then halts until there has been none for a while.
+constexpr int kMostHidden = 2;
+constexpr Tick kUnbrokenFor = 2 * kTicksPerSecond;
 // Times the noise, this is the least speed whose fall can be timed.
 constexpr double kTimedFrom = 3;
 // Below this many, a filter can blur a short lease into the stop before it, so one stop is no
@@ -26,8 +32,11 @@ constexpr double kHigh = 0.8;
 constexpr double kLow = 0.2;
 // Rough odometry gets the benefit of this much doubt, times its roughness.
 constexpr double kDoubtS = 0.8;
+constexpr double kLeastDoubtS = 0.02;  // No stop is timed to better than a period.
 // One stop that is late by more halts the robot, and so do several that add up to more.
 constexpr Duration kMostExcess = 60ms;
+// A stop that only the doubt excuses adds up to this much, so 13 of them halt the robot too.
+constexpr Duration kDoubtfulExcess = kMostExcess / 12;
 
 }  // namespace
 
@@ -40,15 +49,25 @@ void StopTimer::on_command(Instant sent, Velocity velocity, guard::Source source
     // A zero after a silence shows that the base was left to stop by itself.
     if (source == guard::Source::kBrake) stop_->lease_end = sent;
   }
+  const Tick tick = kPeriods.tick_at(sent);
+  const Tick before = std::exchange(told_until_, tick);
+  if (stop_ && tick - before > kBefore) stop_->froze = true;
+  const Velocity held = told_[before % std::ssize(told_)];
+  for (Tick idle = std::max(before, tick - std::ssize(told_)); idle < tick; ++idle) {
+    told_[idle % std::ssize(told_)] = held;
+  }
+  told_[tick % std::ssize(told_)] = velocity;
 }
 
 void StopTimer::on_odometry(Instant measured, Speeds speeds) {
   const Tick before = known_until_;
   extend(measured, speeds);
+  blind_ &= known_until_ - known_from_ < kUnbrokenFor;
   if (!stop_ || known_until_ == before) return;
   const Stop stop = *stop_;
   const Tick last = kPeriods.tick_at(std::min(measured, stop.resumed)) - kSmoothing - 1;
   const bool is_known = kPeriods.tick_at(stop.lease_end) - kBefore >= earliest();
+  if (!is_known) note_hidden(stop);
   if (!is_known || measured >= stop.resumed) stop_.reset();
   // A lagging speed may yet rise.
   if (is_known && kPeriods.start_of(last) >= stop.lease_end + tolerance_.lag) time(stop, last);
@@ -69,6 +88,7 @@ void StopTimer::extend(Instant measured, Speeds speeds) {
     known_from_ = known_until_ + 1;
     return;
   }
+  if (measured - *last > kLeastBridge) bridged_until_ = measured;
   const auto covered_at = [&](Instant time) {
     const double seconds = to_seconds(time - *last);
     const double part = seconds / to_seconds(measured - *last);
@@ -84,6 +104,13 @@ void StopTimer::extend(Instant measured, Speeds speeds) {
   covered_ = covered_at(measured);
 }
 
+void StopTimer::note_hidden(const Stop& stop) {
+  const auto is_fast = [&](auto axis) {
+    return std::abs(stop.told.*axis) >= kTimedFrom * (tolerance_.noise.*axis);
+  };
+  if (!stop.froze && std::ranges::any_of(kAxes, is_fast)) blind_ = ++hidden_ > kMostHidden;
+}
+
 // The first period whose speed is known.
 Tick StopTimer::earliest() const {
   return std::max(known_from_, known_until_ - kRemembered + 1) + kSmoothing;
@@ -95,18 +122,54 @@ double StopTimer::speed_in(Tick tick, std::size_t axis) const {
   return distance / to_seconds((2 * kSmoothing + 1) * kTickPeriod);
 }
 
-// How far the speeds of the second before that period strayed from a smooth course, as a share of
-// them, or of the stop's `peak` if that is less. It is 1 if they cannot tell.
+// Smoothed as the speeds are.
+double StopTimer::told_in(Tick tick, std::size_t axis) const {
+  double sum = 0;
+  for (Tick each = tick - kSmoothing; each <= tick + kSmoothing; ++each) {
+    sum += told_[std::clamp<Tick>(each, 0, told_until_) % std::ssize(told_)].*kAxes[axis];
+  }
+  return 1e-6 * sum / (2 * kSmoothing + 1);
+}
+
+// How far the speeds of the second before that period bent where the commands did not, as a share
+// of them, or of the stop's `peak` if that is less. It is 1 if they cannot tell. Odometry shows the
+// commands' bends later and flatter, so the delay and the share that explain most are sought.
 double StopTimer::roughness_before(Tick end, std::size_t axis, double peak) const {
   constexpr Tick kApart = 2 * kSmoothing + 1;
-  double strayed = 0;
+  constexpr std::array kShares{0.0, 0.25, 0.5, 0.75, 1.0};
+  const auto bend = [&](auto speed, Tick tick) {
+    return (this->*speed)(tick, axis) - 2 * (this->*speed)(tick - kApart, axis) +
+           (this->*speed)(tick - 2 * kApart, axis);
+  };
+  const Tick first = std::max(end - kTicksPerSecond, earliest() + 2 * kApart);
   double sum = 0;
-  for (Tick tick = std::max(end - kTicksPerSecond, earliest() + 2 * kApart); tick < end; ++tick) {
-    const double middle = speed_in(tick - kApart, axis);
-    strayed += std::abs(speed_in(tick, axis) - 2 * middle + speed_in(tick - 2 * kApart, axis));
-    sum += std::min(std::abs(middle), peak);
+  for (Tick tick = first; tick < end; ++tick) {
+    sum += std::min(std::abs(speed_in(tick - kApart, axis)), peak);
   }
-  return strayed < sum ? strayed / sum : 1;
+  double least = sum;
+  for (Tick delay = 0; delay <= tolerance_.lag / kTickPeriod; ++delay) {
+    std::array<double, kShares.size()> strayed{};
+    for (Tick tick = first; tick < end; ++tick) {
+      const double shown = bend(&StopTimer::speed_in, tick);
+      const double told = bend(&StopTimer::told_in, tick - delay);
+      for (std::size_t i = 0; i < kShares.size(); ++i) {
+        strayed[i] += std::abs(shown - kShares[i] * told);
+      }
+    }
+    least = std::min(least, std::ranges::min(strayed));
+  }
+  return least < sum ? least / sum : 1;
+}
+
+Duration StopTimer::doubt_of(std::size_t axis, const Stop& stop, double peak) const {
+  const Tick first = kPeriods.tick_at(stop.lease_end) - kSmoothing;
+  const double told = 1e-6 * std::abs(stop.told.*kAxes[axis]);
+  const double earlier = std::abs(told_in(first - tolerance_.lag / kTickPeriod, axis));
+  // A filter runs the plan's own slowing into the stop.
+  const double slowed = 1 - told / std::max(earlier, told);
+  const double rough_s = std::max(kDoubtS * roughness_before(first, axis, peak), kLeastDoubtS);
+  return from_seconds(rough_s + slowed * to_seconds(tolerance_.lag)) +
+         (bridged_until_ > stop.lease_end ? kBridgeDoubt : 0ms);
 }
 
 // Nothing while the axis still moves.
@@ -145,7 +208,7 @@ std::optional<StopTimer::Fall> StopTimer::fall_of(std::size_t axis, const Stop& 
                                     2 * distance / (kHigh * kHigh * peak));
   const double took_s = std::max(falls_to(kHigh) + kHigh * braking_s, 0.0);
   return Fall{peak, from_seconds(took_s), from_seconds(std::min(braking_s, took_s)),
-              from_seconds(kDoubtS * roughness_before(first, axis, peak))};
+              doubt_of(axis, stop, peak)};
 }
 
 void StopTimer::time(const Stop& begun, Tick last) {
@@ -161,19 +224,21 @@ void StopTimer::time(const Stop& begun, Tick last) {
     // half as much.
     const Duration least =
         std::max(fall->took - tolerance_.lag, fall->braking - tolerance_.lag / 2);
-    const Duration over = least - fall->doubt - guard::kStopWithin;
+    const Duration seems_over = least - guard::kStopWithin;
+    const Duration over = std::max(seems_over - fall->doubt, std::min(seems_over, kDoubtfulExcess));
+    stop.too_slow |= seems_over > fall->doubt;
     const bool is_proof = stop.from.*kAxes[axis] >= kProvenFrom * (tolerance_.noise.*kAxes[axis]);
     excess = std::max(excess, is_proof ? over : std::min(over, kMostExcess));
   }
   stop_.reset();
   if (stop.from == Velocity{}) return;
-  stop.too_slow = excess > 0ms;
+  hidden_ = 0;
   timed_ = stop;
   judge(stop, excess);
 }
 
 void StopTimer::judge(const robot::TimedStop& stop, Duration excess) {
-  if (stop.too_slow) {
+  if (excess > 0ms) {
     excess_ += excess;
     excess_from_ = stop.from;
     if (excess_ <= kMostExcess) return;

@@ -30,11 +30,14 @@ class StopTimer {
   // Both in order of time.
   void on_command(Instant sent, Velocity velocity, guard::Source source);
   void on_odometry(Instant measured, Speeds speeds);
+  void forget_stop() { stop_.reset(); }
 
   // Once for each stop that came to rest. A fresh plan cuts most short.
   std::optional<robot::TimedStop> take_stop();
   // True once after stops have been too slow by more than noise explains.
   bool take_alarm();
+  // Gaps in odometry have hidden several stops, and have not ceased since.
+  [[nodiscard]] bool is_blind() const { return blind_; }
 
  private:
   static constexpr Tick kRemembered = 3 * kTicksPerSecond;
@@ -43,6 +46,7 @@ class StopTimer {
     Instant lease_end;
     Velocity told;  // The lease's last command.
     Instant resumed = kNever;
+    bool froze = false;  // The commands had a gap, so one in odometry is no fault of its own.
   };
   // One axis of a stop.
   struct Fall {
@@ -53,9 +57,12 @@ class StopTimer {
   };
 
   void extend(Instant measured, Speeds speeds);
+  void note_hidden(const Stop& stop);
   [[nodiscard]] Tick earliest() const;
   [[nodiscard]] double speed_in(Tick tick, std::size_t axis) const;
+  [[nodiscard]] double told_in(Tick tick, std::size_t axis) const;
   [[nodiscard]] double roughness_before(Tick end, std::size_t axis, double peak) const;
+  [[nodiscard]] Duration doubt_of(std::size_t axis, const Stop& stop, double peak) const;
   [[nodiscard]] std::optional<Fall> fall_of(std::size_t axis, const Stop& stop, Tick last) const;
   void time(const Stop& begun, Tick last);
   void judge(const robot::TimedStop& stop, Duration excess);
@@ -68,12 +75,17 @@ class StopTimer {
   Speeds covered_{};
   // A ring of the distances covered at the start of each period, counted from the clock's zero.
   std::array<Speeds, kRemembered> covered_by_{};
+  std::array<Velocity, 2 * kRemembered> told_{};  // Likewise, of each period's command.
+  Tick told_until_ = 0;
   Tick known_from_ = 0;
   Tick known_until_ = 0;
+  Instant bridged_until_;  // The end of the last gap in which a reading was lost.
   std::optional<robot::TimedStop> timed_;
-  Duration excess_{};     // Of the slow stops that no sound one has followed,
+  Duration excess_{};     // Of the stops that no sound one has followed,
   Velocity excess_from_;  // from speeds like these.
   bool alarm_ = false;
+  int hidden_ = 0;  // Stops that gaps have hidden, since one was timed.
+  bool blind_ = false;
 };
 
 }  // namespace leash::host
