@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr const char* kFormat = "{linear_m_s:.1f} {valid_until_us} {accept_by_us}\n";
+constexpr const char* kFormat = "{linear_m_s:g} {angular_rad_s:g} {valid_until_us} {accept_by_us}\n";
 
 class Descriptor : public testing::Test {
  protected:
@@ -202,7 +202,7 @@ TEST_F(Descriptor, AFullQueueNeitherBlocksNorTearsACommand) {
     std::istringstream lines(text.substr(0, text.rfind('\n')));
     std::string first;
     std::getline(lines, first);
-    EXPECT_THAT(first, testing::MatchesRegex("0.5 [0-9]+ [0-9]+\r?"));
+    EXPECT_THAT(first, testing::MatchesRegex("0.5 0 [0-9]+ [0-9]+\r?"));
     for (std::string line; std::getline(lines, line);) ASSERT_EQ(line, first);
   }
 }

@@ -69,7 +69,6 @@ TEST(Limits, ABasesTimeoutCountsAgainstTheStopAndTheLease) {
 
 TEST(Limits, OnlyABaseThatOnlyKnowsATimeoutRisesNoFasterThanItFalls) {
   Limits limits{.linear = {1, 900, 400}, .angular = {1, 300, 600}};
-  EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 900);
   limits.base.timeout = 50ms;
   EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 400);
   EXPECT_EQ(without_deadlines(limits).angular.accel_per_s2, 300);
@@ -86,7 +85,6 @@ TEST(Limits, ItsTimeoutAndItsRampFromTopSpeedLeaveATickOfP3Unused) {
   EXPECT_EQ(top_at(50ms), (Velocity{920'000, 1'380'000}));
   EXPECT_EQ(top_at(50ms, 920'000), (Velocity{kNoSpeedLimit, 1'380'000}));
   EXPECT_EQ(top_at(290ms), (Velocity{80'000, 120'000})) << "one step needs no time to spare";
-  EXPECT_FALSE(without_deadlines({}).base.only_times_out());
   EXPECT_TRUE(without_deadlines({.base = {.timeout = 40ms}}).base.only_times_out());
 }
 

@@ -72,7 +72,7 @@ class HeldUpTest : public testing::Test {
   std::atomic<bool> released = false;
   WatchedBase base;
   DeployedRobot robot{
-      loop_, load_config(site_.write_robot_config(), read_robot_config).value(), base, {}};
+      loop_, load_config(site_.write_robot_config(), read_deadline_robot_config).value(), base, {}};
 
  private:
   std::jthread thread_{[this] { loop_.run(); }};

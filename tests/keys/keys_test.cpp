@@ -216,7 +216,7 @@ TEST_F(KeysCommand, CommandsAtTheSameTimeAllTakeEffect) {
 }
 
 // Drives straight on for as long as it gets plans.
-class Picker final : MotorBase {
+class Picker final : DeadlineMotorBase {
  public:
   explicit Picker(const std::filesystem::path& config)
       : robot(config, *this, [this](const std::string& sentence) { notices.add(sentence); }) {

@@ -17,7 +17,7 @@
 namespace leash {
 namespace {
 
-class RealTimeTest : public testing::Test, public MotorBase {
+class RealTimeTest : public testing::Test, public DeadlineMotorBase {
  public:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override {

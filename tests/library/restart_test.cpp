@@ -15,7 +15,7 @@ namespace {
 
 using test::eventually;
 
-class RestartTest : public testing::Test, protected MotorBase {
+class RestartTest : public testing::Test, protected DeadlineMotorBase {
  protected:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override {
@@ -32,7 +32,7 @@ class RestartTest : public testing::Test, protected MotorBase {
   void start(const std::string& root_keys = "") {
     std::ostringstream rest;
     rest << std::ifstream(site.write_robot_config()).rdbuf();
-    MotorBase& base = *this;
+    DeadlineMotorBase& base = *this;
     robot.emplace(site.folder().write("robot.toml", root_keys + rest.str()), base,
                   [this](const std::string& sentence) { notices.add(sentence); });
     robot->set_instruction("go");

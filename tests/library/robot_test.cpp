@@ -16,7 +16,7 @@ using test::eventually;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class Wheels final : public MotorBase {
+class Wheels final : public DeadlineMotorBase {
  public:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override {

@@ -16,7 +16,7 @@ namespace {
 
 using test::eventually;
 
-struct LastCommand final : MotorBase {
+struct LastCommand final : DeadlineMotorBase {
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { m_s = command.linear_m_s; }
 

@@ -19,7 +19,7 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::Pair;
 
-class TaskTest : public testing::Test, public MotorBase {
+class TaskTest : public testing::Test, public DeadlineMotorBase {
  protected:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { speed = command.linear_m_s; }

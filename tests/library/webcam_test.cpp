@@ -11,7 +11,7 @@
 namespace leash {
 namespace {
 
-class RollingBase final : public MotorBase {
+class RollingBase final : public DeadlineMotorBase {
  public:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { moving = command.linear_m_s > 0; }

@@ -485,11 +485,15 @@ TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
 
 class AnyEaseBeatTest : public BeatTest, public testing::WithParamInterface<guard::Limits> {
  protected:
-  AnyEaseBeatTest() : BeatTest(guard::without_deadlines(GetParam())) {}
+  AnyEaseBeatTest() : BeatTest(its_limits()) {}
+
+  static guard::Limits its_limits() {
+    return GetParam().base.timeout > 0ms ? guard::without_deadlines(GetParam()) : GetParam();
+  }
 };
 
 TEST_P(AnyEaseBeatTest, NoTwoStallsOf12MsCostATickFromAnySpeed) {
-  const Duration lease = guard::lease_length(guard::without_deadlines(GetParam()));
+  const Duration lease = guard::lease_length(its_limits());
   Tick first = 0;
   for (std::int32_t speed = 100'000; speed <= 1'000'000; speed += 50'000) {
     for (Tick struck = 41; struck < 55; ++struck) {

@@ -38,7 +38,7 @@ class FullPipe {
   std::string text_;
 };
 
-class UnreadConsole : public testing::Test, public MotorBase {
+class UnreadConsole : public testing::Test, public DeadlineMotorBase {
  protected:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { speed = command.linear_m_s; }

@@ -31,7 +31,7 @@ std::string first_match(const std::string& text, const char* pattern) {
   return match.str(1);
 }
 
-class Program : public testing::Test, public MotorBase {
+class Program : public testing::Test, public DeadlineMotorBase {
  protected:
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { speed = command.linear_m_s; }

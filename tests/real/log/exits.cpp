@@ -9,7 +9,7 @@
 
 namespace {
 
-struct Wheels final : leash::MotorBase {
+struct Wheels final : leash::DeadlineMotorBase {
   bool at_rest() noexcept override { return true; }
   void send(const leash::MotorCommand& command) noexcept override { speed = command.linear_m_s; }
   std::atomic<double> speed = 0;

@@ -98,7 +98,7 @@ void pause_if_aimed(Place place, Int from, Int to) {
 
 // The wheels take each command at once. They brake by themselves from `valid_until`, or after the
 // timeout.
-class Base : public leash::MotorBase {
+class Base : public leash::DeadlineMotorBase {
  public:
   std::atomic<bool> lose_next = false;
   std::atomic<bool> quick_next = false;
@@ -226,7 +226,9 @@ int main(int argc, char** argv) {
   const std::string jpeg{std::istreambuf_iterator<char>(file), {}};
   Base base;
   {
-    leash::Robot robot(argv[1], base);
+    leash::MotorBase& timed = base;
+    leash::Robot robot =
+        option("timeout_ms") > 0 ? leash::Robot(argv[1], timed) : leash::Robot(argv[1], base);
     const std::jthread camera([&](const std::stop_token& stop) {
       for (Int shutter = now(); !stop.stop_requested();) {
         sleep_until(shutter);

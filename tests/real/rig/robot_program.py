@@ -62,9 +62,13 @@ def sense():
         try:
             odometry()
             camera(leash.now() - lag)
+            due = leash.now() + period - (leash.now() + phase) % period
+            while due - leash.now() > 0.1:  # A slow camera does not slow the encoders.
+                time.sleep(1 / 15)
+                odometry()
         except RuntimeError:  # The robot is closed.
             return
-        time.sleep(period - (leash.now() + phase) % period)
+        time.sleep(max(0, due - leash.now()))
 
 
 def evaluate(code):

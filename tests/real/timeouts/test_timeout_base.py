@@ -122,7 +122,7 @@ def test_a_lost_brake_on_an_uneven_link_crowds_no_step(site):
 
 POLLED = """
 def make_base():
-    return leash.descriptor_base(os.open("commands", os.O_WRONLY), "{linear_m_s}\\n")
+    return leash.descriptor_base(os.open("commands", os.O_WRONLY), "{linear_m_s} {angular_rad_s} ")
 
 def odometry():
     pass
@@ -152,7 +152,8 @@ def test_a_controller_that_polls_a_pipe_and_once_skips_22_ms_of_reads(site):
     def poll(stop, reads=True):
         time.sleep(period - now() % period)
         with contextlib.suppress(BlockingIOError):
-            got.extend((now(), float(v)) for v in (os.read(pipe, 999).split() if reads else []))
+            words = os.read(pipe, 999).split() if reads else []
+            got.extend((now(), float(v)) for v in words[::2])
         woke.append(now())
         at, speed = got[-1]
         left = max(0, speed - 4 * max(0, now() - at - 0.05))
