@@ -16,6 +16,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
 | [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A controller on TCP could not drive if it sent anything back](tcp-controller-that-replies.md) | fixed |
+| [A format with few decimals sent speeds over the limit](coarse-format-passes-limit.md) | fixed |
 | [A full pty blocked the motor loop for good](full-pty-blocks-motor-loop.md) | fixed |
 | [A keeper turned away the first zero of a robot that restarted at once](quick-restart-meets-own-command.md) | fixed |
 | [A late blend sped up a base that reads stamps](late-blend-speeds-up-a-stamped-base.md) | fixed |
@@ -27,12 +28,16 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lost command, a stall and a freeze in one stop took it past 300 ms](lost-command-spends-time-p3-lacks.md) | fixed |
 | [A pause left a false fault of the base that only a person could clear](pause-latches-false-overrun.md) | fixed |
 | [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
 | [A short stall or a slow link voided a plan's first command](first-command-voided.md) | fixed |
 | [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
 | [A sound robot was halted for a plan that slowed before an eased stop](slowing-plan-passes-for-slow-stop.md) | fixed |
 | [A stall in a tick that was put off leaves a keeper's link no time](keeper-link-has-no-time-after-a-wait.md) | fixed |
+| [A stopped robot set off when its base's driver woke](queued-command-moves-stopped-robot.md) | fixed |
+| [A timeout of 0 passed for a base that obeys deadlines](zero-timeout-passes-for-deadlines.md) | fixed |
 | [After a lost command of a brake, an uneven link crowded later steps](lost-brake-crowds-steps.md) | fixed |
+| [After an outage on UDP, wheels that had stopped were told 1 m/s in one step](lost-datagrams-jerk-the-wheels.md) | fixed for long outages, and open for short ones |
 | [Commands that left the queue after `accept_by` were confirmed](slow-reader-discard-confirmed.md) | fixed |
 | [Each lost command of a brake cost the stop a tick](lost-brakes-draw-stop-out.md) | fixed |
 | [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
@@ -40,6 +45,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Odometry that could not be judged switched the base's check off](old-odometry-stamps-disable-check.md) | fixed |
 | [Odometry that proved nothing passed for fresh](frozen-odometry-stamp-ahead-passes.md) | fixed |
 | [Odometry with gaps switched the timing of stops off](sparse-odometry-times-no-stop.md) | fixed |
+| [On a plain TCP socket half the commands came too late, and the log confirmed them all](tcp-holds-commands-past-deadline.md) | fixed |
 | [On a pty or UDP, a stalled reader got every stale command](stalled-reader-gets-backlog.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [One failed write could stop a robot for good](unsent-command-far-time.md) | fixed |
 | [One infinite odometry reading latched a false base fault](infinite-odometry-latches-fault.md) | fixed |
@@ -48,10 +54,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One lost frame cost a robot on a keeper a full stop, and a slow link went unnamed](keeper-loss-costs-a-stop.md) | fixed |
 | [One pause made a robot on a steady link lose ticks long afterwards](one-pause-spoils-steady-link.md) | fixed |
 | [One wild reading latched a fault of the brakes](wrapped-counter-latches-brake-fault.md) | fixed |
+| [Plans grew too old in the queue of a controller that reads slowly](slow-reader-starts-stale-plan.md) | fixed |
 | [Plans whose speeds varied excused every slow stop](uneven-plans-excuse-slow-stops.md) | fixed |
 | [Shortened steps after lost commands sped a base up, or drew its stop out](lost-commands-draw-stop-out.md) | fixed |
 | [Starting a multiprocessing worker made a Python robot skip ticks](fork-skips-ticks.md) | fixed |
 | [The C++ example got a lasting base fault from a pause](example-faults-after-pause.md) | fixed |
+| [The bench test added odometry's delay to the timeout](bench-overstates-timeout.md) | fixed |
 | [The bench test drove a held robot, and drove on old keys](bench-test-drives-without-leave.md) | fixed |
 | [The bench test printed a config that the base could not keep](bench-test-flatters-a-base.md) | fixed |
 | [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |

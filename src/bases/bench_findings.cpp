@@ -135,6 +135,9 @@ Result<BenchAdvice> advise(const BenchClaims& claims, std::span<const BenchStop>
     trails = std::max(trails, stop.trails);
   }
 
+  // The first step of a brake makes up for a base that began to brake a tick before its timeout.
+  const Duration least_hold =
+      std::max(guard::kCommandLife, latest.fall.held - latest.fall.doubt) - kTickPeriod;
   std::string lines = "[limits]\n";
   if (claims.kind == kDeadlines || claims.kind == kKeeper) {
     if (held > guard::kCommandLife + responds + kTickPeriod / 2) {
@@ -143,13 +146,18 @@ Result<BenchAdvice> advise(const BenchClaims& claims, std::span<const BenchStop>
           "deadlines; mend its firmware, or test it as a base that only knows a timeout",
           (held - guard::kCommandLife) / 1ms);
     }
-  } else if (soonest.fall.held + kTickPeriod <
-             std::max(guard::kCommandLife, latest.fall.held - latest.fall.doubt)) {
+  } else if (soonest.fall.held < least_hold) {
     return fail(
         "the base held its last command for {} to {} ms, but Leash needs 40 ms or more, and always "
         "the same to within 20; set its timeout to 40 ms, and run its loop and its odometry at "
         "100 Hz. Noisy odometry can look so too",
         soonest.fall.held / 1ms, ms_up(latest.fall.held));
+  } else if (claims.kind == kTimeout && soonest.fall.held - soonest.delayed < least_hold) {
+    return fail(
+        "odometry arrives up to {} ms late, so the base's timeout may be anything from {} to {} "
+        "ms, but Leash must know it to within 20; hand each reading on as soon as it is measured",
+        ms_up(soonest.delayed), (soonest.fall.held - soonest.delayed) / 1ms,
+        ms_up(latest.fall.held));
   } else {
     // The stamps were set back, so that a command timed out at its deadline.
     if (claims.kind == kStamped) {

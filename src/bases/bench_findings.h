@@ -36,6 +36,7 @@ struct BenchStop {
   Duration responds{};  // How far odometry was behind the rising commands as they began,
   Duration trails{};    // and half way up.
   bool is_from_top = true;
+  Duration delayed{};  // So much of each of these times may be odometry's own, on its way.
 };
 
 // What the config and the program say of the base.

@@ -149,12 +149,17 @@ class Bench {
     return {};
   }
 
+  // The test watches odometry itself.
+  [[nodiscard]] bool is_restrained(const guard::Senses& senses) const {
+    return senses.local_stop && base_.stop_reason() != log::Hindrance::BASE_UNWATCHED;
+  }
+
   Result<> get_ready() {
     for (Instant last_ready = clock_.now();;) {
       TRY(heed_attendant());
       const guard::Senses senses = base_.sense();
       const bool is_taken = command({}, guard::Source::kStop);
-      const char* lack = senses.local_stop
+      const char* lack = is_restrained(senses)
                              ? "a stop, hold or limit is on, or the keeper is not ready"
                          : !latest()            ? "no fresh odometry arrives"
                          : !senses.base_at_rest ? "the wheels are not at rest"
@@ -171,7 +176,7 @@ class Bench {
   // False while the attendant pauses.
   Result<bool> may_go(const Stroke& stroke) {
     TRY(heed_attendant());
-    if (base_.sense().local_stop)
+    if (is_restrained(base_.sense()))
       return fail("a stop, hold or limit came on, or the keeper was lost");
     const std::optional<Velocity> read = latest();
     if (!read) return fail("odometry ceased, or this computer stalled");
@@ -215,7 +220,9 @@ class Bench {
     if (!TRY(keep_silent(stroke))) return std::nullopt;
     const std::optional<Fall> fall = find_fall(speeds_since(told_at_ - kSteady, stroke), told_at_);
     if (!fall) return std::nullopt;
-    return BenchStop{stroke.turns, stroke.top(), *fall, lag_at(0.1), lag_at(0.5)};
+    // Old stamps are of a clock that is behind, or of a delay. Only a delay shows in the rise too.
+    const Duration delayed = std::clamp(lag_at(0.1), 0us, odometry_.least_age());
+    return BenchStop{stroke.turns, stroke.top(), *fall, lag_at(0.1), lag_at(0.5), true, delayed};
   }
 
   // Until the wheels rest, but no longer than a base that could keep P3 would need.

@@ -9,7 +9,7 @@
 #include <thread>
 #include <utility>
 
-#include "guard/limits.h"
+#include "guard/limiter.h"
 #include "host/robot/threads/real_time.h"
 
 namespace leash::bases {
@@ -22,6 +22,14 @@ constexpr RobotClock::duration kRestLasts = 250ms;
 constexpr RobotClock::duration kLookEvery = 500us;
 // Deadlines gain digits as the computer runs.
 constexpr RobotClock::duration kLongUptime = std::chrono::years(3);
+// In millionths. The default rates change a speed by more in the 1 ms that P4 gives or takes.
+constexpr std::int64_t kCoarsestResolution = 1000;
+
+Instant instant_of(RobotClock::time_point time) { return Instant(time.time_since_epoch()); }
+
+std::int32_t toward_zero(double speed, std::int64_t resolution) {
+  return static_cast<std::int32_t>(std::llround(speed * 1e6) / resolution * resolution);
+}
 
 }  // namespace
 
@@ -41,6 +49,8 @@ DescriptorBase::DescriptorBase(int fd, std::string format, DescriptorOptions opt
     throw std::invalid_argument(
         "a controller that obeys deadlines needs valid_until_us and accept_by_us in the format");
   }
+  linear_resolution_ = find_resolution(&MotorCommand::linear_m_s);
+  angular_resolution_ = find_resolution(&MotorCommand::angular_rad_s);
   if (!options.obeys_deadlines && !port_.shows_delivery()) {
     throw std::invalid_argument(
         "stale commands could pile up unseen behind this descriptor, as on any pty, UDP or TCP; "
@@ -66,6 +76,21 @@ void DescriptorBase::check_format() const {
   }
 }
 
+std::int64_t DescriptorBase::find_resolution(double MotorCommand::*speed) const {
+  const auto line_for = [&](double value) {
+    MotorCommand command;
+    command.*speed = value;
+    std::array<char, Port::kMaxBytes> text{};
+    return std::string(text.data(), std::min(print(command, text, {}), text.size()));
+  };
+  for (std::int64_t digit = 1; digit <= kCoarsestResolution; digit *= 10) {
+    if (line_for(1 + static_cast<double>(digit) / 1e6) != line_for(1)) return digit;
+  }
+  throw std::invalid_argument(
+      "format must give both speeds to three decimals or more, or its steps would be too hard; "
+      "write {linear_m_s:.3f} and {angular_rad_s:.3f}");
+}
+
 // Linux does not count what an adapter's own buffer holds, so a backlog there cannot be seen.
 void DescriptorBase::check_rate() const {
   const std::optional<SerialRate> rate = port_.serial_rate();
@@ -86,11 +111,11 @@ void DescriptorBase::add_odometry(RobotClock::time_point measured, double linear
   const bool still = std::abs(linear_m_s) <= options_.rest_speed &&
                      std::abs(angular_rad_s) <= options_.rest_turn_rate;
   const std::lock_guard lock(adding_);
-  const Instant now(RobotClock::now().time_since_epoch());
-  const std::optional<Instant> admitted =
-      gate_.admit(now, Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+  const Instant now = instant_of(RobotClock::now());
+  const auto admitted = gate_.admit(now, instant_of(measured), linear_m_s, angular_rad_s);
   if (!still) seen_at_rest_ = RobotClock::time_point::min();
   if (!admitted) return;
+  odometry_.beat(now);
   if (still) seen_at_rest_ = RobotClock::time_point(admitted->time_since_epoch());
 }
 
@@ -107,6 +132,19 @@ void DescriptorBase::send(const MotorCommand& command) noexcept {
 std::optional<RobotClock::time_point> DescriptorBase::left_at() noexcept {
   const auto delivered = started_ ? delivered_at() : std::nullopt;
   return delivered.value_or(std::max(RobotClock::now(), accept_by_ + 1us));
+}
+
+void DescriptorBase::cancel_stale(const guard::Limits& limits) noexcept {
+  const Duration until_rest = limits.base.timeout + guard::time_to_stop(limits, written_);
+  if (RobotClock::now() > written_at_.load() + until_rest && may_be_queued()) queue_zero();
+}
+
+Duration DescriptorBase::unseen_wait() const noexcept {
+  return options_.obeys_deadlines ? 0us : usual_wait() + kLookEvery;
+}
+
+bool DescriptorBase::may_be_cut_off() const noexcept {
+  return !port_.shows_reader() && odometry_.overdue(instant_of(RobotClock::now()));
 }
 
 bool DescriptorBase::is_sent_deadlines() const {
@@ -128,14 +166,41 @@ std::size_t DescriptorBase::print(const MotorCommand& command, std::span<char> t
       .size;
 }
 
-// Commands that piled up behind a stalled reader would reach it stale, so only one is ever queued.
-// Where the queue cannot be seen, the controller discards them.
+// The format would round to the nearest, and so could pass a limit.
 // NOLINTNEXTLINE(bugprone-exception-escape): the constructor has tried the format.
-bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
+bool DescriptorBase::write(MotorCommand command) noexcept {
+  const Velocity speeds{toward_zero(command.linear_m_s, linear_resolution_),
+                        toward_zero(command.angular_rad_s, angular_resolution_)};
+  command.linear_m_s = speeds.linear_um_s / 1e6;
+  command.angular_rad_s = speeds.angular_urad_s / 1e6;
   std::array<char, Port::kMaxBytes> text{};
   const std::size_t size = print(command, text);
-  if (size > text.size() || (port_.shows_delivery() && !port_.drained())) return false;
-  if (RobotClock::now() > command.accept_by || !port_.write({text.data(), size})) return false;
+  if (size > text.size() || RobotClock::now() > command.accept_by) return false;
+  if (!port_.write({text.data(), size})) return false;
+  written_ = speeds;
+  return true;
+}
+
+// A flush could cut the stale command in mid-number, and would drop the program's own bytes.
+void DescriptorBase::queue_zero() noexcept {
+  if (options_.obeys_deadlines || written_ == Velocity{}) return;
+  const RobotClock::time_point until = RobotClock::now() + guard::kCommandLife;
+  write({0, 0, until, until});
+}
+
+// The queue may also hold what the program itself wrote.
+bool DescriptorBase::may_be_queued() noexcept {
+  return port_.shows_delivery() && !look() && !port_.drained();
+}
+
+// Commands that piled up behind a stalled reader would reach it stale, so only a zero is ever
+// queued behind one. Where the queue cannot be seen, the controller discards them.
+bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
+  if (may_be_queued()) {
+    if (command.linear_m_s == 0 && command.angular_rad_s == 0) queue_zero();
+    return false;
+  }
+  if (!write(command)) return false;
   due_by_ = command.accept_by;
   written_at_ = RobotClock::now();
   if (port_.shows_delivery() && !look()) watcher_.wake();
@@ -143,16 +208,23 @@ bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
 }
 
 std::optional<RobotClock::time_point> DescriptorBase::delivered_at() noexcept {
+  if (port_.holds_back()) return std::nullopt;
   if (!port_.shows_delivery()) return written_at_;
   if (!look()) return std::nullopt;
   // A controller that polls always takes a while, and no ramp could make up for that. So only what
-  // exceeds the second longest of the last waits counts.
-  auto longest = waits_;
-  std::ranges::nth_element(longest, longest.begin() + 1, std::greater());
+  // exceeds the usual wait counts.
+  const RobotClock::duration usual = usual_wait();
   const RobotClock::time_point written_at = written_at_;
   const RobotClock::duration wait = seen_empty_.load() - written_at;
   waits_[deliveries_++ % waits_.size()] = wait;
-  return written_at + std::max(wait - longest[1], RobotClock::duration::zero());
+  return written_at + std::max(wait - usual, RobotClock::duration::zero());
+}
+
+// The second longest of the last.
+RobotClock::duration DescriptorBase::usual_wait() const noexcept {
+  auto longest = waits_;
+  std::ranges::nth_element(longest, longest.begin() + 1, std::greater());
+  return longest[1];
 }
 
 // True once the last command has been seen to leave in time. Either thread may call it. The next

@@ -9,7 +9,9 @@
 #include <string>
 
 #include "bases/port.h"
+#include "bases/pulse.h"
 #include "bases/worker.h"
+#include "guard/limits.h"
 #include "host/robot/motors/odometry_gate.h"
 #include "host/unforked.h"
 #include "leash/robot.h"
@@ -22,17 +24,29 @@ class DescriptorBase final : public MotorBase, public host::Unforked {
   // Throws std::invalid_argument for a bad `fd`, format or option.
   DescriptorBase(int fd, std::string format, DescriptorOptions options);
 
-  // Otherwise no config can rightly say that its controller obeys them.
-  [[nodiscard]] bool is_sent_deadlines() const;
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   bool at_rest() noexcept override;
   void send(const MotorCommand& command) noexcept override;
   std::optional<RobotClock::time_point> left_at() noexcept override;
 
+  // The tick thread makes these three calls too, on each tick.
+  // Puts a zero behind a command that has waited until the wheels have stopped by themselves.
+  void cancel_stale(const guard::Limits& limits) noexcept;
+  // What left_at() leaves out, unless the controller itself discards a command that is too late.
+  [[nodiscard]] Duration unseen_wait() const noexcept;
+  // Only odometry can show that commands arrive, and it is overdue.
+  [[nodiscard]] bool may_be_cut_off() const noexcept;
+
  private:
   void check_format() const;
   void check_rate() const;
+  [[nodiscard]] std::int64_t find_resolution(double MotorCommand::*speed) const;
+  [[nodiscard]] bool is_sent_deadlines() const;
+  [[nodiscard]] RobotClock::duration usual_wait() const noexcept;
+  bool may_be_queued() noexcept;
+  bool write(MotorCommand command) noexcept;
+  void queue_zero() noexcept;
   // False if the command will never leave.
   bool start_delivery(const MotorCommand& command) noexcept;
   // When the last one that was started left, if it has.
@@ -46,6 +60,11 @@ class DescriptorBase final : public MotorBase, public host::Unforked {
   Port port_;
   std::mutex adding_;
   host::OdometryGate gate_;
+  Pulse odometry_;
+  // The format's last digits, in millionths.
+  std::int64_t linear_resolution_ = 1;
+  std::int64_t angular_resolution_ = 1;
+  Velocity written_;  // By the last line.
   std::atomic<RobotClock::time_point> seen_at_rest_ = RobotClock::time_point::min();
   RobotClock::time_point told_to_move_ = RobotClock::time_point::min();
   RobotClock::time_point accept_by_;  // Of the last command.

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <linux/major.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -16,10 +19,10 @@
 namespace leash::bases {
 namespace {
 
-bool is_unix_socket(int fd) {
-  int domain = 0;
-  socklen_t size = sizeof domain;
-  return getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+bool is_socket_with(int fd, int option, int wanted) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return getsockopt(fd, SOL_SOCKET, option, &value, &size) == 0 && value == wanted;
 }
 
 // /dev/ptmx, which every pty's master is, and /dev/tty have TTYAUX_MAJOR.
@@ -46,7 +49,14 @@ Port::Port(int fd) {
         "does, or call os.set_blocking(fd, False)");
   }
   is_serial_ = is_serial_port(fd, file.st_rdev);
-  shows_delivery_ = is_pipe_ || is_unix_socket(fd) || is_serial_;
+  shows_delivery_ = is_pipe_ || is_socket_with(fd, SO_DOMAIN, AF_UNIX) || is_serial_;
+  is_tcp_ =
+      is_socket_with(fd, SO_PROTOCOL, IPPROTO_TCP) && is_socket_with(fd, SO_TYPE, SOCK_STREAM);
+  // Otherwise each command would wait for the last one's acknowledgement, which a peer may put off.
+  const int on = 1;
+  if (is_tcp_ && setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot set TCP_NODELAY");
+  }
   fd_ = fcntl(fd, F_DUPFD_CLOEXEC, 0);
   if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "cannot duplicate fd");
 }
@@ -60,6 +70,11 @@ std::optional<SerialRate> Port::serial_rate() const {
 bool Port::drained() const noexcept {
   int queued = 0;
   return shows_delivery_ && ioctl(fd_, is_pipe_ ? FIONREAD : TIOCOUTQ, &queued) == 0 && queued == 0;
+}
+
+bool Port::holds_back() const noexcept {
+  int unsent = 0;
+  return is_tcp_ && (ioctl(fd_, SIOCOUTQNSD, &unsent) != 0 || unsent != 0);
 }
 
 bool Port::write(std::string_view text) noexcept {

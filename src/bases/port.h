@@ -23,6 +23,10 @@ class Port {
   // Whether the kernel counts what the other end has yet to take. A pty, UDP and TCP pass bytes on
   // at once, to a queue that cannot be seen from here.
   [[nodiscard]] bool shows_delivery() const { return shows_delivery_; }
+  // A serial port sends its bytes whether or not anything is there to take them.
+  [[nodiscard]] bool shows_reader() const { return shows_delivery_ && !is_serial_; }
+  // TCP has yet to send some of what it took, as after a lost packet.
+  [[nodiscard]] bool holds_back() const noexcept;
   // Absent for anything but a serial port.
   [[nodiscard]] std::optional<SerialRate> serial_rate() const;
   // True only if that count is known to be zero.
@@ -36,6 +40,7 @@ class Port {
   int fd_ = -1;
   bool is_pipe_ = false;
   bool is_socket_ = false;
+  bool is_tcp_ = false;
   bool is_serial_ = false;
   bool shows_delivery_ = false;
   std::array<char, kMaxBytes> text_{};

@@ -26,7 +26,6 @@ Limits with_stamped_deadlines(Limits limits, Duration lag) {
 }
 
 Limits without_deadlines(Limits limits) {
-  if (limits.base.timeout == 0ms) return limits;
   limits.base = timing_out(limits.base.timeout);
   limits.top = top_that_stops_in(limits, kStopWithin - kTickPeriod - limits.base.timeout);
   for (AxisLimits* axis : {&limits.linear, &limits.angular}) {

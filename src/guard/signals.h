@@ -33,6 +33,7 @@ struct Senses {
   std::uint32_t pins = 0;  // How often the robot's software has changed which models may plan.
   bool takes_renewals = false;  // Between two ticks, the base can be given a later deadline.
   Duration wheels_behind{};     // A keeper's needed this long to reach the last plan's command.
+  Duration unseen_wait{};       // A command may reach the base this much later than the base says.
 };
 
 enum class Source : std::uint8_t { kPlan, kBrake, kStop };

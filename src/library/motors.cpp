@@ -56,8 +56,7 @@ Setup set_up(const std::filesystem::path& config, NativeBase::Recipe& recipe, bo
   recipe.in_use = base;
   const auto read = recipe.options.obeys_deadlines || !is_measured
                         ? host::read_deadline_robot_config
-                    : base->is_sent_deadlines() ? host::read_robot_config
-                                                : host::read_timeout_robot_config;
+                        : host::read_robot_config;
   return {or_throw(host::load_config(config, read)), base.get(), base};
 }
 
@@ -68,17 +67,26 @@ Motors::Motors(io::Loop& loop, const Setup& setup, const host::Voice& voice,
                                                                     setup.config.options.limits,
                                                                     voice, std::move(on_odometry))
                           : nullptr),
-      own_(setup.own) {}
+      own_(setup.own),
+      limits_(setup.config.options.limits) {}
 
 guard::Senses Motors::sense() {
   guard::Senses senses = keeper ? keeper->base().sense()
                                 : guard::Senses{.base_at_rest = own_->at_rest(),
                                                 .takes_renewals = own_->takes_renewals()};
-  if (senses.local_stop) stop_reason_ = keeper->base().stop_reason();
+  log::Hindrance::Reason reason = stop_reason_;
+  if (senses.local_stop) reason = keeper->base().stop_reason();
+  if (descriptor) {
+    descriptor->cancel_stale(limits_);
+    senses.unseen_wait = descriptor->unseen_wait();
+    senses.local_stop = descriptor->may_be_cut_off();
+    if (senses.local_stop) reason = log::Hindrance::BASE_UNWATCHED;
+  }
   if (stop.take()) {
     senses.local_stop = true;
-    stop_reason_ = log::Hindrance::LOCAL_STOP;
+    reason = log::Hindrance::LOCAL_STOP;
   }
+  stop_reason_ = reason;
   return senses;
 }
 

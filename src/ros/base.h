@@ -6,13 +6,14 @@
 #include <cstdint>
 #include <mutex>
 
+#include "bases/pulse.h"
 #include "host/robot/motors/motor_base.h"
 #include "host/robot/motors/stop_latch.h"
 #include "ros/dds/dds.h"
 #include "ros/publisher.h"
-#include "ros/pulse.h"
 #include "ros/settings.h"
 #include "ros/stillness.h"
+#include "ros/track.h"
 
 namespace leash::ros {
 
@@ -64,7 +65,7 @@ class Base final : public host::MotorBase {
   // The commands that odometry may not show yet, and the slowest of them on each axis.
   boost::circular_buffer<Velocity> told_;
   std::atomic<Velocity> slowest_told_;
-  Pulse odometry_;
+  bases::Pulse odometry_;
   std::atomic<std::uint32_t> newcomers_ = 0;  // Nodes that may be the base, started again.
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
   // A subscriber may learn of the writer later than the writer of it, and miss the start of a ramp.

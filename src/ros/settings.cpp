@@ -184,7 +184,7 @@ BridgeConfig read_config_with(config::Table root, host::RobotConfig (*read_robot
 }  // namespace
 
 BridgeConfig read_config(config::Table root) {
-  return read_config_with(root, host::read_timeout_robot_config);
+  return read_config_with(root, host::read_robot_config);
 }
 
 BridgeConfig read_config_to_test(config::Table root) {

@@ -179,6 +179,13 @@ TEST_F(BenchTest, DoesNotFlatterABaseWhoseClockIsBehind) {
   EXPECT_NEAR(advised().base.timeout / 1.0ms, 121, 1);
 }
 
+TEST_F(BenchTest, RefusesOdometryWhoseDelayHidesTheTimeout) {
+  clock_behind = 100ms;
+  past.set_capacity(101);  // So its stamps are true.
+  EXPECT_THAT(complaint(), testing::HasSubstr("odometry arrives up to 100 ms late"));
+  EXPECT_DOUBLE_EQ(fastest, 1);
+}
+
 TEST_F(BenchTest, TakesNoLoneReadingOfZeroForRest) {
   std::vector<SpeedAt> read;
   for (int ms = -300; ms < 600; ms += 10) {

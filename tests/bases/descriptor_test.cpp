@@ -2,6 +2,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <pty.h>
 #include <sys/socket.h>
@@ -20,7 +21,8 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr const char* kFormat = "{linear_m_s:g} {angular_rad_s:g} {valid_until_us} {accept_by_us}\n";
+constexpr const char* kFormat =
+    "{linear_m_s:g} {angular_rad_s:g} {valid_until_us} {accept_by_us}\n";
 
 class Descriptor : public testing::Test {
  protected:
@@ -178,6 +180,86 @@ TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
     ASSERT_LE(base.left_at(), command.accept_by) << i;
     take();
     ASSERT_EQ(write(ends[0], "odometry", 8), 8);  // A peer that answers puts them off.
+  }
+}
+
+TEST_F(Descriptor, TcpSendsEachCommandAtOnceOrCountsItAsLost) {
+  open_loopback(SOCK_STREAM);
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
+  int on = 0;
+  socklen_t size = sizeof on;
+  getsockopt(ends[1], IPPROTO_TCP, TCP_NODELAY, &on, &size);
+  ASSERT_EQ(on, 1);
+  setsockopt(ends[1], IPPROTO_TCP, TCP_CORK, &on, size);
+  const MotorCommand command = due_in(1h);
+  base.send(command);
+  const bool is_lost = base.left_at() > command.accept_by;
+  EXPECT_TRUE(is_lost || !take().empty());  // A cork holds for 200 ms only.
+}
+
+TEST_F(Descriptor, AFormatMustGiveBothSpeedsFinelyAndNeverRoundsThemUp) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  for (const char* format : {"{linear_m_s:.2f} {angular_rad_s}", "{linear_m_s} {angular_rad_s:.3g}",
+                             "{linear_m_s}", "{angular_rad_s}"}) {
+    EXPECT_THAT([&] { const DescriptorBase base(ends[1], format, {}); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("three decimals")));
+  }
+  DescriptorBase base(ends[1], "{linear_m_s:.3f} {angular_rad_s:.4f}", {});
+  base.send({0.1609, -0.29999, RobotClock::now() + 1h, RobotClock::now() + 1h});
+  EXPECT_EQ(take(), "0.160 -0.2999");
+}
+
+TEST_F(Descriptor, OneZeroIsQueuedBehindACommandThatWouldSetTheWheelsOff) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], "{linear_m_s:g} {angular_rad_s:g};", {});
+  base.send(due_in(500ms));
+  base.cancel_stale({.base = guard::timing_out(1h)});
+  EXPECT_EQ(take(), "0.5 0;");
+
+  base.send(due_in(500ms));
+  std::this_thread::sleep_for(166ms);
+  for (int tick = 0; tick < 3; ++tick) base.cancel_stale({.base = guard::timing_out(40ms)});
+  EXPECT_EQ(take(), "0.5 0;0 0;");
+
+  base.send(due_in(500ms));
+  const RobotClock::time_point later = RobotClock::now() + 1h;
+  for (int tick = 0; tick < 3; ++tick) base.send({0, 0, later, later});
+  EXPECT_GT(base.left_at(), later);
+  EXPECT_EQ(take(), "0.5 0;0 0;");
+}
+
+TEST_F(Descriptor, TheProgramsOwnQueryCostsNoCommand) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, {});
+  for (int tick = 0; tick < 3; ++tick) {
+    const MotorCommand command = due_in(1h);
+    base.send(command);
+    EXPECT_THAT(take(), HasSubstr("0.5"));
+    ASSERT_LE(base.left_at(), command.accept_by);
+    ASSERT_EQ(write(ends[1], "?", 1), 1);
+  }
+}
+
+TEST_F(Descriptor, TheGuardIsToldOfTheUsualWait) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, {});
+  for (int polls = 0; polls < 2; ++polls) {
+    base.send(due_in(1h));
+    std::this_thread::sleep_for(15ms);
+    take();
+    base.left_at();
+  }
+  EXPECT_GE(base.unseen_wait(), 15ms);
+}
+
+TEST_F(Descriptor, OverdueOdometryIsTakenForACutLinkOnUdp) {
+  open_loopback(SOCK_DGRAM);
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
+  for (int outage = 0; outage < 2; ++outage) {
+    do base.add_odometry(RobotClock::now(), 0.5, 0);
+    while (base.may_be_cut_off());
+    std::this_thread::sleep_for(201ms);
+    EXPECT_TRUE(base.may_be_cut_off());
   }
 }
 

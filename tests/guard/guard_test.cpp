@@ -766,6 +766,14 @@ TEST_F(TimeoutBaseTest, WaitsOutTheTimeoutAndTheRampAfterAFreeze) {
   EXPECT_TRUE(Guard(guard_).tick(sent + 300ms, kAtRest).command);
 }
 
+TEST_F(TimeoutBaseTest, NoPlanStartsThatWouldGrowTooOldInTheBasesQueue) {
+  tick(kAtRest);
+  give(schedule(10, 0, 485ms));
+  const Instant now = guard_.next_tick_at();
+  EXPECT_TRUE(Guard(guard_).tick(now, {.unseen_wait = 15ms}).started);
+  EXPECT_EQ(guard_.tick(now, {.unseen_wait = 15ms + 1us}).refused, Refusal::kTooOld);
+}
+
 TEST_F(TimeoutBaseTest, IsBrakedAfterAFreezeUntilItLapses) {
   get_going();
   const Instant decided = guard_.next_tick_at();

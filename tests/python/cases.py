@@ -405,6 +405,7 @@ def bad_input():
         refuses(ValueError, "open for writing", leash.descriptor_base, fd)
     refuses(RuntimeError, "carries no deadline", leash.Robot, CONFIG,
             leash.descriptor_base(inlet, "{linear_m_s} {angular_rad_s}"))
+    refuses(RuntimeError, "cannot be 0", leash.Robot, CONFIG, leash.descriptor_base(inlet))
     CONFIG.write_text(CONFIG.read_text().replace("base_timeout_ms = 0", ""))
     refuses(RuntimeError, "base_timeout_ms", leash.Robot, CONFIG, leash.descriptor_base(inlet))
 

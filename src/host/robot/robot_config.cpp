@@ -149,21 +149,18 @@ std::vector<std::string> read_interfaces(config::Table& root) {
 RobotConfig read_robot_config(config::Table root) {
   RobotConfig config = read_deadline_robot_config(root);
   // No default is safe: only the robot's builder knows what its base does when commands cease.
-  root.table("limits").require("base_timeout_ms", "40");
-  config.options.limits = guard::without_deadlines(config.options.limits);
-  if (config.vda5050) config.vda5050->limits = config.options.limits;
-  return config;
-}
-
-RobotConfig read_timeout_robot_config(config::Table root) {
-  RobotConfig config = read_robot_config(root);
   config::Table limits = root.table("limits");
+  limits.require("base_timeout_ms", "40");
   if (limits.has("base_timeout_ms") && config.options.limits.base.timeout == 0ms) {
     limits.refuse(
         "base_timeout_ms",
-        "cannot be 0, since a command to this base carries no deadline; set the base's own "
-        "timeout (on ROS, often cmd_vel_timeout) to about 40 ms, and write that here");
+        "cannot be 0, since a command to this base carries no deadline that the base is said to "
+        "obey; set the base's own timeout (on ROS, often cmd_vel_timeout) to about 40 ms, and "
+        "write that here. If a program's base does obey deadlines, set obeys_deadlines, or derive "
+        "it from DeadlineMotorBase");
   }
+  config.options.limits = guard::without_deadlines(config.options.limits);
+  if (config.vda5050) config.vda5050->limits = config.options.limits;
   return config;
 }
 

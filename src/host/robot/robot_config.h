@@ -33,10 +33,8 @@ struct RobotConfig {
   bool require_real_time = true;
 };
 
-// Also reads the key.
+// For a base that only knows a timeout. Also reads the key.
 RobotConfig read_robot_config(config::Table root);
-// For a base that is sent no deadlines, and so cannot obey them.
-RobotConfig read_timeout_robot_config(config::Table root);
 // For a base that obeys each command's deadlines, so the file need not state a timeout.
 RobotConfig read_deadline_robot_config(config::Table root);
 
