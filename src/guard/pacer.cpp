@@ -87,6 +87,8 @@ bool Pacer::has_time_to_start(const Schedule& schedule, Instant now) const {
 // A lease's last command must leave time for a stall, and then for a step of the brake.
 bool Pacer::runs_late(const Lease& lease, Instant now) const {
   const Schedule& running = lease.running();
+  // A keeper would run out on the renewal of a plan that has not started.
+  if (renewed_ && starts_between_ticks(limits_)) return true;
   if (is_too_soon(now, running.at(tick_))) return true;
   // Until its tick ends, a blend is no faster than a base that has braked by itself.
   if (lease.blends_on(tick_)) return brakes_until(now) > next_tick_at();
@@ -132,9 +134,22 @@ Instant Pacer::allowed_at(Velocity next) const {
   return timing_.steps_from + time_between(limits_, last_.velocity, next, timing_.rise_margin);
 }
 
+// A braking keeper's wheels are below the last command. They must not rise toward it for a plan that
+// only goes on with the brake.
+bool Pacer::brakes_on(Velocity next, std::int32_t speed_limit_um_s) const {
+  if (last_.source != Source::kBrake) return false;
+  const Velocity braked = brake(limits_, last_.velocity);
+  const auto falls = [&](std::int32_t Velocity::*axis) {
+    return last_.velocity.*axis != 0 && next.*axis == braked.*axis;
+  };
+  return falls(&Velocity::linear_um_s) || falls(&Velocity::angular_urad_s) ||
+         magnitude(last_.velocity.linear_um_s) > speed_limit_um_s;
+}
+
 void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
   const int quarters = quarters_to_leave_out(lease, now);
   Command next = lease.command(tick_, last_.velocity, full_brake(lease, quarters));
+  if (report.started) next.eases = brakes_on(next.velocity, report.speed_limit_um_s);
   next.valid_until = valid_until(lease.running(), next.source, quarters);
   // A stamp carries no `accept_by`, so its one deadline must keep a plan from starting too late.
   if (report.started && limits_.base.reads_stamps()) {
@@ -180,7 +195,8 @@ int Pacer::quarters_to_leave_out(const Lease& lease, Instant now) const {
 
 // The stop must still end in time if the board then freezes.
 int Pacer::quarters_to_spare(Velocity from) const {
-  const Duration spare = kStopWithin - limits_.base.timeout - time_to_stop(limits_, from);
+  const Duration held = limits_.base.only_times_out() ? limits_.base.timeout : 0ms;
+  const Duration spare = kStopWithin - held - time_to_stop(limits_, from);
   return static_cast<int>(std::min(spare, kTickPeriod) / kQuarter);
 }
 

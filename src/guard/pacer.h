@@ -50,6 +50,7 @@ class Pacer {
 
  private:
   void fall_silent(Instant now, const Report& report);
+  [[nodiscard]] bool brakes_on(Velocity next, std::int32_t speed_limit_um_s) const;
   [[nodiscard]] Instant brakes_until(Instant sent) const;
   [[nodiscard]] bool arrives_in_time(Instant now, Duration lapse) const;
   [[nodiscard]] Instant fresh_until(const Schedule& schedule, bool starts) const;

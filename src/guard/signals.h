@@ -46,7 +46,7 @@ struct Command {
   Instant valid_until;  // The base brakes from then, unless another command has come.
   // The base discards the command if it comes after this. Never past `valid_until`.
   Instant accept_by = valid_until;
-  bool eases = false;          // It is a step of an eased stop, and not of the full brake.
+  bool eases = false;          // It is not the full brake, yet no keeper may speed up for it.
   bool between_ticks = false;  // It comes before `tick`, which has a command of its own.
   bool runs_out = false;       // A keeper keeps to the last plan's command until its deadline.
 };

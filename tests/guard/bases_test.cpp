@@ -181,6 +181,59 @@ TEST_F(Gap, ADurablePlanEndsTheBrakeBeforeItsFirstTick) {
   EXPECT_EQ(early.valid_until, kGrid.start_of(14));
 }
 
+TEST_F(Gap, APlanThatGoesOnBrakingSpeedsNoWheelUp) {
+  // Whether it is renewed. Otherwise its first command forbids a rise too.
+  const auto renews = [&](Velocity wanted, std::int32_t limit = kNoSpeedLimit) {
+    const Instant due = guard_.next_tick_at();
+    Schedule next = make_schedule(limits_, kGrid, Steps(wanted).plan(2), due - 100ms,
+                                  kGrid.tick_at(due), speed_, {limit})
+                        .value();
+    next.renews = true;
+    Guard guard = guard_;
+    guard.take({.epoch = Epoch{1}, .instruction = InstructionId{1}, .durable = next});
+    const Senses senses{.speed_limit_um_s = limit, .takes_renewals = true};
+    const bool renewed = guard.renewal(due - 1us, senses).has_value();
+    const Report report = guard.tick(due, senses, {});
+    EXPECT_TRUE(report.started);
+    EXPECT_NE(report.command.value().eases, renewed);
+    return renewed;
+  };
+  tick();
+  EXPECT_TRUE(renews({})) << "the wheels have yet to brake";
+  tick();
+  ASSERT_EQ(tick().velocity, (Velocity{240'000, 360'000}));
+  EXPECT_TRUE(renews({160'001, 240'001}));
+  EXPECT_FALSE(renews({160'000, 360'000}));
+  EXPECT_FALSE(renews({240'000, 240'000}));
+  EXPECT_FALSE(renews({}));
+  EXPECT_TRUE(renews(kFlatOut, 240'000));
+  EXPECT_FALSE(renews(kFlatOut, 239'999));
+}
+
+TEST_F(Gap, ARenewalWhosePlanDoesNotStartGivesWayToTheFullBrake) {
+  tick();
+  guard_.renewed(false);
+  const Command command = tick();
+  EXPECT_FALSE(command.runs_out || command.eases);
+  EXPECT_EQ(command.velocity, brake(limits_, kTop));
+}
+
+TEST(Deadlines, AStatedTimeoutTakesNoShortStepFromAStop) {
+  const Limits limits{.expire_after = 1500ms, .base = {.timeout = 50ms}};
+  Guard guard(limits, kGrid);
+  guard.take({.epoch = Epoch{1},
+              .instruction = InstructionId{1},
+              .durable = make_schedule(limits, kGrid, Steps(kFlatOut).plan(1), kGrid.start_of(0), 1, {})});
+  for (Tick tick = 0; tick < 50; ++tick) {
+    guard.tick(kGrid.start_of(tick), {.base_at_rest = true}, {});
+    guard.sent(kGrid.start_of(tick));
+  }
+  const Instant now = kGrid.start_of(50);
+  const Report report = guard.tick(now, {.local_stop = true}, {.steps_from = now - 8ms});
+  EXPECT_EQ(report.command.value().velocity, brake(limits, kFlatOut, 1, 1));
+  EXPECT_LE(report.not_before, now + kLongestWait);
+}
+
 TEST_F(Gap, NoPlanEndsTheBrakeThatFollowsAFreeze) {
   for (int i = 0; i < 2; ++i) tick();
   ASSERT_FALSE(guard_.tick(kGrid.start_of(13), kRenews, {}).command);
