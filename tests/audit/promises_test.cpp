@@ -107,9 +107,9 @@ TEST(Stops, AnEasedStopIsHeldToItsSetting) {
   EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
   EXPECT_GT(report.metres, 2);
   EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
-  boost::replace_all(run.scenario, "0.145", "0.12");
-  EXPECT_TRUE(breaks(run.audit(), kStops, "travelled over 0.12 m"));
-  boost::replace_all(run.scenario, "0.12", "0");
+  boost::replace_all(run.scenario, "0.145", "0.13");
+  EXPECT_TRUE(breaks(run.audit(), kStops, "travelled over 0.13 m"));
+  boost::replace_all(run.scenario, "0.13", "0");
   EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
 }
 

@@ -8,6 +8,7 @@ import pytest
 
 from rig import NUMBERED, SMALL, Kserve, Openpi, now, slow, steady, wait_for
 from rig.models import Handler
+from rig.stalls import Stalls
 
 
 def check(site, url, model=SMALL):
@@ -213,10 +214,10 @@ def test_an_ensembles_own_version_names_no_weights(site):
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     model = Kserve(slow(0.05, steady(0.5)), version="nav-7")
     site.server(model.url, SMALL + 'version = "mine"')
-    robot = site.robot().drives()
+    stalls, robot = Stalls(site, priority=0), site.robot().drives()
     model.version, ceased = None, now()
     time.sleep(3)
-    assert robot.metres(ceased + 2) == 0
+    assert robot.metres(ceased + (2 if stalls.any(ceased, ceased + 1) else 1)) == 0
     model.version = "nav-7"
     assert robot.drives().exit() == 0
     shown = site.leash("log", "show", robot.log).stdout

@@ -125,7 +125,7 @@ model.serve(port=PORT)""")
         if row["frame"] == after["frame"] and int(after["tick"]) == int(row["tick"]) + 1:
             goal = 0.3 if row["model_version"] == "left" else -0.3
             miss, next_miss = (abs(float(each["w"]) - goal) for each in (row, after))
-            assert next_miss <= miss
+            assert next_miss < miss or next_miss < 1e-3
 
 
 def test_a_load_has_a_new_id_and_a_failed_one_answers_nothing(site):

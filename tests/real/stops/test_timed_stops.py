@@ -7,6 +7,7 @@ import time
 import pytest
 
 from rig import Kserve, need, now, slow, steady, wait_for
+from rig.stalls import Stalls
 
 # The body follows its commands at no more than `rate`. Its odometry is worked out from the times
 # of those commands, so no stall of this program can bend it.
@@ -72,8 +73,9 @@ def stops_of(site, robot):
 
 def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared(site):
     robot = start(site, rate=1 / 0.53)
-    for _ in range(5):  # A stall may leave a gap in its odometry, and such a stop is not timed.
-        if not halted(robot):
+    stalls, began = Stalls(site, priority=0), now()
+    for stop in range(5):  # A stall may leave a gap in its odometry, and such a stop is not timed.
+        if not halted(robot) and (stop < 2 or stalls.any(began, now())):
             stop_from_top_speed(robot)
     why = "the base takes over 300 ms to stop"
     assert wait_for(lambda: why in robot.said(), 10), robot.said()
