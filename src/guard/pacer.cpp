@@ -134,8 +134,8 @@ Instant Pacer::allowed_at(Velocity next) const {
   return timing_.steps_from + time_between(limits_, last_.velocity, next, timing_.rise_margin);
 }
 
-// A braking keeper's wheels are below the last command. They must not rise toward it for a plan that
-// only goes on with the brake.
+// A braking keeper's wheels are below the last command. They must not rise toward it for a plan
+// that only goes on with the brake.
 bool Pacer::brakes_on(Velocity next, std::int32_t speed_limit_um_s) const {
   if (last_.source != Source::kBrake) return false;
   const Velocity braked = brake(limits_, last_.velocity);

@@ -221,9 +221,10 @@ TEST_F(Gap, ARenewalWhosePlanDoesNotStartGivesWayToTheFullBrake) {
 TEST(Deadlines, AStatedTimeoutTakesNoShortStepFromAStop) {
   const Limits limits{.expire_after = 1500ms, .base = {.timeout = 50ms}};
   Guard guard(limits, kGrid);
-  guard.take({.epoch = Epoch{1},
-              .instruction = InstructionId{1},
-              .durable = make_schedule(limits, kGrid, Steps(kFlatOut).plan(1), kGrid.start_of(0), 1, {})});
+  guard.take(
+      {.epoch = Epoch{1},
+       .instruction = InstructionId{1},
+       .durable = make_schedule(limits, kGrid, Steps(kFlatOut).plan(1), kGrid.start_of(0), 1, {})});
   for (Tick tick = 0; tick < 50; ++tick) {
     guard.tick(kGrid.start_of(tick), {.base_at_rest = true}, {});
     guard.sent(kGrid.start_of(tick));

@@ -265,7 +265,8 @@ TEST(Translate, AStandingRobotIsMovedByAShortPathOfAnyLength) {
         output.add_values(0);
       }
       const wire::Plan plan = translated(output, usual_robot(), {kAgeS, 0}).value();
-      EXPECT_GE(plan.linear_um_s(4), mm < 50 ? 20'000 : 40'000) << mm << " mm, " << apart_ms << " ms apart";
+      EXPECT_GE(plan.linear_um_s(4), mm < 50 ? 20'000 : 40'000)
+          << mm << " mm, " << apart_ms << " ms apart";
     }
   }
 }
