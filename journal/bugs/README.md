@@ -18,6 +18,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A controller on TCP could not drive if it sent anything back](tcp-controller-that-replies.md) | fixed |
 | [A format with few decimals sent speeds over the limit](coarse-format-passes-limit.md) | fixed |
 | [A full pty blocked the motor loop for good](full-pty-blocks-motor-loop.md) | fixed |
+| [A keeper drove through a tick of the brake on the renewal of a plan that was refused](keeper-drives-on-refused-plan.md) | fixed |
 | [A keeper turned away the first zero of a robot that restarted at once](quick-restart-meets-own-command.md) | fixed |
 | [A late blend sped up a base that reads stamps](late-blend-speeds-up-a-stamped-base.md) | fixed |
 | [A late tick on a slow link carried a plan past its age limits](late-tick-outlasts-expiry-on-timeout-base.md) | fixed |
@@ -29,6 +30,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A pause left a false fault of the base that only a person could clear](pause-latches-false-overrun.md) | fixed |
 | [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
+| [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
 | [A short stall or a slow link voided a plan's first command](first-command-voided.md) | fixed |
 | [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
@@ -65,6 +67,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |
 | [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
 | [Two freezes of 25 ms in writes made a local stop take over 300 ms](two-short-freezes-draw-stop-out.md) | fixed |
+| [Two short stalls cost a tick if a base that obeys deadlines also stated a timeout](stated-timeout-lets-two-stalls-cost-a-tick.md) | fixed |
 | [Two short stalls in one ramp cost a tick](stalls-in-a-ramp-add-up.md) | fixed |
 | [`base_timeout_ms = 0` was taken for a base that is sent no deadlines](zero-timeout-without-deadlines.md) | fixed |
 | [fork() costs a C++ robot its ticks](cpp-fork-skips-ticks.md) | fixed |

@@ -210,6 +210,23 @@ TEST_F(Gap, APlanThatGoesOnBrakingSpeedsNoWheelUp) {
   EXPECT_FALSE(renews(kFlatOut, 239'999));
 }
 
+TEST_F(Gap, AnAxisThatStandsIsNotTakenToBrake) {
+  const auto go_straight = [&](std::uint64_t frame) {
+    const Instant due = guard_.next_tick_at();
+    guard_.take({.epoch = Epoch{1},
+                 .instruction = InstructionId{1},
+                 .durable = make_schedule(limits_, kGrid, Steps({500'000, 0}).plan(frame), due,
+                                          kGrid.tick_at(due), speed_)});
+  };
+  go_straight(2);
+  for (int i = 0; i < 5; ++i) tick();
+  ASSERT_EQ(tick({.local_stop = true}).source, Source::kBrake);
+  go_straight(3);
+  const Command first = tick();
+  EXPECT_EQ(first.source, Source::kPlan);
+  EXPECT_FALSE(first.eases);
+}
+
 TEST_F(Gap, ARenewalWhosePlanDoesNotStartGivesWayToTheFullBrake) {
   tick();
   guard_.renewed(false);
