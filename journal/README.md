@@ -23,6 +23,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [A known row in every batch](known-row.md) | current, for models that name no load. See [named-loads.md](named-loads.md) for the rest |
 | [Batches of a model that names its loads](named-loads.md) | current |
+| [Checking every batch](checked-batches.md) | open |
 
 ## Blame
 
