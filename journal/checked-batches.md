@@ -49,6 +49,6 @@ would show them, but `scenarios/batching.toml` would fall from 14.2 m for each s
   single calls for ten minutes or more. Faster trials cost eleven of the search's 30 `batching` fleets 5 to 57%.
 - **The smaller patch makes two of the search's fleets drive less far than on single calls.** The cause was not traced. The whole patch passes there,
   and also limits a slow model's trials, in `BatchLimit::wants_next_size`. The next thing to try is the smaller patch with those limits.
-- **Two pacing tests are sized for batches with no known row.** With the smaller patch, `Frames.AreSkippedWhileABatchingPoolIsFarBehind` sends 0.322
+- **The smaller patch fails two pacing tests.** `Frames.AreSkippedWhileABatchingPoolIsFarBehind` sends 0.322
   in vain, against 0.32. `Ride.IsSmoothOnAPoolThatIsALittleShortUnlessTheOperatorWantsMetres` goes for metres, and jolts 3.3 times a metre
-  where it jolted 0.5 times. The whole patch gives that test `batch = 6`, which passes on only one seed of three. The smaller patch takes a tenth off both fleets.
+  where it jolted 0.5 times. The whole patch gives that test `batch = 6`, which passes on only one seed of three. Both still fail with a tenth fewer robots.
