@@ -619,6 +619,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
+| [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
 | [A priority of 1e-50 got the key's whole weight](tiny-priority.md) | fixed |
 | [A robot whose instruction often changed never got a turn](new-instruction-loses-place.md) | fixed |
