@@ -56,7 +56,7 @@ TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
                                                      : outage("kill", "relays:1", 7, 30)));
       EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()).value(), "") << keeper;
       EXPECT_FALSE(drove(run, 0, 5100ms, 24s)) << keeper;
-      EXPECT_EQ(drove(run, 5, 9s, 16s), other_returns) << keeper;
+      EXPECT_EQ(drove(run, 5, other_returns ? 9s : 8s, 16s), other_returns) << keeper;
     }
   }
 }
