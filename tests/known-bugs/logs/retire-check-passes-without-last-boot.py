@@ -1,7 +1,5 @@
 #!/usr/bin/python3
 """The check for retiring a robot fails while its last drive is not in the archive."""
-import re
-
 from logs_kit import FAST, serve
 from rig import ROOT, need
 from script import CONTROL, finish, start_site
@@ -17,12 +15,8 @@ if not CONTROL:
     archive.kill()
 robot.start()
 need(robot.drives(1).exit() == 0, "the exit was not clean")
-advice = re.search(r"\*\*Retiring a robot\.\*\*(.*?)Before giving",
-                   " ".join((ROOT / "docs/logs.md").read_text().split()))
-if not advice or advice[1].strip() != (
-        "Stop it cleanly, and check that `leash log verify` of its folder in the archive ends with "
-        'no "how it went on is not in this folder".'):
-    finish(False, "docs/logs.md now gives another check")
+need('The last boot must not end with "how it went on is not in this folder".'
+     in (ROOT / "docs/logs.md").read_text(), "docs/logs.md now gives another check")
 told = site.leash("log", "verify", archive.log_of(robot))
 passes = told.returncode == 0 and "how it went on" not in told.stdout
 lacking = len(list(robot.log.glob("*.leashlog"))) - len(archive.segments_of(robot))

@@ -15,11 +15,11 @@ count = 8 if CONTROL else 5
 random = np.random.default_rng(1)
 path = np.stack([np.arange(1, count + 1) * 0.025, np.zeros(count)], 1)
 site = start_site()
-site.server(Kserve(slow(0.15, lambda: path + random.normal(0, 0.01, path.shape))).url,
-            SMALL + 'output.kind = "waypoints"\noutput.step_ms = 250\n', slots=2)
+site.server(Kserve(slow(0.3, lambda: path + random.normal(0, 0.01, path.shape))).url,
+            SMALL + 'output.kind = "waypoints"\noutput.step_ms = 250\n', slots=3)
 robot = site.robot(limits="min_turn_radius_m = 1.5").drives(0.01)
 start = now()
-time.sleep(20)
-pace = robot.metres(start, start + 20) / 20
+time.sleep(30)
+pace = robot.metres(start, start + 30) / 30
 said = [line.strip() for line in site.status().stdout.splitlines() if "radius" in line]
 finish(pace < 0.07, f"on a straight path of 0.1 m/s, the robot drove {pace:.3f} m/s; {said[:1]}")

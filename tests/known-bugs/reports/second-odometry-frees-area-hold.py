@@ -11,7 +11,7 @@ from script import CONTROL, finish, start_site
 
 isolate()
 site = start_site()
-robot = RosRobot(site)
+robot = RosRobot(site, on_map=True)
 robot.base.do("set", "travels", 1)
 robot.stop_node()
 robot.catch_up()
@@ -24,5 +24,4 @@ robot.instruct()
 need(robot.drives(5) or "/odom" in robot.said(), robot.said())  # It may refuse such a topic.
 sleep(25)
 inside = robot.metres(start) - 0.5
-finish(inside > 0.3,
-       f"the robot drove {inside:.2f} m past the edge of a held area that is 2 m deep")
+finish(inside > 0.3, f"the robot drove {inside:.2f} m past the edge of a held area that is 2 m deep")

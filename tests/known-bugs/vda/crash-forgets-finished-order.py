@@ -11,16 +11,16 @@ from script import CONTROL, finish, start_site
 
 picks = []
 manager, robot = start(start_site(), navigator(lambda x: picks.append(x) or (0, True)))
-manager.assign(line("go", [0, 0.8]))
-manager.state(lambda state: state["lastNodeId"] == "n1" and not state["driving"])
-order = line("fetch", [0.8], first=0) | {"headerId": 500}
+sleep(3)
+manager.assign(line("wait", [0]))
+order = line("fetch", [0]) | {"headerId": 500}
 order["nodes"][0]["actions"] = [action("pick", "p")]
 manager.publish("order", order)
 manager.state(lambda state: status_of(state, "p") == "FINISHED")
 sleep(7 if CONTROL else 1)
 robot.kill()
 sleep(0.5)
-robot.start(task="", setup=f"x = {robot.ticks()[-1][3]}")
+robot.start(task="")
 manager.state(lambda state: state["orderId"] == "" and not state["errors"])
 picks.clear()
 manager.publish("order", order)
