@@ -24,4 +24,5 @@ robot.instruct()
 need(robot.drives(5) or "/odom" in robot.said(), robot.said())  # It may refuse such a topic.
 sleep(25)
 inside = robot.metres(start) - 0.5
-finish(inside > 0.3, f"the robot drove {inside:.2f} m past the edge of a held area that is 2 m deep")
+finish(inside > 0.3, f"the robot drove {inside:.2f} m past the edge of a held area that is 2 m "
+       "deep")
