@@ -342,13 +342,19 @@ TEST_F(DispatchBridgeTest, APinThatIsTooLongIsNotSavedInPlaceOfTheLast) {
   ASSERT_TRUE(reaches(0.5));
   peer.text(topic("leash/model"), R"({"version": "v2"})", Offer::kLatched);
   ASSERT_TRUE(reaches(0));
+  const auto saved_pin = [&] {
+    auto note = nlohmann::json::parse(std::ifstream(site.folder() / "log/ros_publishers.json"),
+                                      nullptr, false);
+    return note.is_object() ? note["pin"] : note;
+  };
+  // On a slow machine the robot may stand for another reason, before the pin has come.
+  ASSERT_TRUE(eventually([&] { return saved_pin() == R"({"version": "v2"})"; }));
   test::Peer person(domain());
   const std::string version(129, 'v');
   person.text(topic("leash/model"), nlohmann::json{{"version", version}}.dump(), Offer::kLatched);
   ASSERT_TRUE(says("over the limit of 128"));
   finish();
-  const auto note = nlohmann::json::parse(std::ifstream(site.folder() / "log/ros_publishers.json"));
-  EXPECT_EQ(note["pin"], R"({"version": "v2"})");
+  EXPECT_EQ(saved_pin(), R"({"version": "v2"})");
 }
 
 TEST_F(DispatchBridgeTest, ASlowSubscriberHearsEveryEndOfALongRoute) {
