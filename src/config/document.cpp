@@ -214,7 +214,11 @@ std::string Table::text(std::string_view key, std::string_view fallback) {
 std::filesystem::path Table::path(std::string_view key) {
   const std::string written = text(key);
   if (written.empty()) return {};
-  return section_->document.file.parent_path() / written;
+  // The program may change its directory before it uses the path.
+  std::error_code error;
+  std::filesystem::path whole = absolute(section_->document.file.parent_path() / written, error);
+  if (error) refuse(key, "the current directory cannot be found: " + error.message());
+  return whole;
 }
 
 std::vector<double> Table::numbers(std::string_view key, Range range) {

@@ -91,9 +91,7 @@ std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path
 
 Membership read_membership(config::Table root, wire::Role role) {
   root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));
-  std::error_code no_such_key;
-  // The program may change its directory before it reloads the key.
-  Membership membership{.key_file = std::filesystem::absolute(root.path("key"), no_such_key)};
+  Membership membership{.key_file = root.path("key")};
   if (root.has("key")) {
     const Result<> usable =
         read_key_of(role, membership.key_file).and_then([&](const io::NodeKey& key) {
