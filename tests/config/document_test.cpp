@@ -61,7 +61,7 @@ TEST(Document, ReadsAFileAsPeopleSaveIt) {
   EXPECT_EQ(settings.weight, 2);
   EXPECT_EQ(settings.wait, 500us);
   EXPECT_THAT(settings.relays, ElementsAre("one"));
-  EXPECT_EQ(settings.key, "etc/a.key");
+  EXPECT_EQ(settings.key, std::filesystem::current_path() / "etc/a.key");
 }
 
 TEST(Document, AnErrorGivesFileLineKeyAndMend) {
