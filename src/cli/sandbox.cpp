@@ -1,4 +1,5 @@
 // A throwaway site in one folder: keys, configs, a relay, a server, an archive and the live page.
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -11,6 +12,7 @@
 #include "cli/command.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
+#include "io/disk/descriptor.h"
 #include "io/net/address.h"
 #include "io/replace_file.h"
 #include "lab/run/process/child.h"
@@ -119,10 +121,18 @@ Result<> make_unless_there(const fs::path& file, const std::vector<std::string>&
   return fail("cannot make {}", file.string());
 }
 
-Result<> write_sandbox(const SandboxFlags& flags) {
-  auto kinds = TRY(config_keys(flags));
+// Robots that start later read their configs from the folder, so no second run may change those.
+Result<io::Descriptor> take_folder(const fs::path& folder) {
+  fs::create_directories(folder);
+  io::Descriptor lock(folder, O_RDONLY | O_DIRECTORY);
+  if (lock.is_open() && flock(lock.number(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return io::cannot("lock", folder);
+  return fail("a sandbox already runs in {}; end that one, or name another folder",
+              folder.string());
+}
+
+Result<> write_sandbox(const SandboxFlags& flags, std::map<std::string, ConfigKeys> kinds) {
   const fs::path keyring = flags.folder / kSandboxKeyring;
-  fs::create_directories(flags.folder);
   if (!fs::is_empty(flags.folder) && !fs::exists(keyring)) {
     return fail("{} holds other files; name a new folder, or an earlier sandbox's",
                 flags.folder.string());
@@ -148,7 +158,9 @@ Result<> write_sandbox(const SandboxFlags& flags) {
 }
 
 Result<Exit> run_sandbox(const SandboxFlags& flags) {
-  TRY(write_sandbox(flags));
+  auto kinds = TRY(config_keys(flags));
+  const io::Descriptor lock = TRY(take_folder(flags.folder));
+  TRY(write_sandbox(flags, std::move(kinds)));
   const auto relay = TRY(host::load_config(flags.folder / "relay.toml", host::read_relay_config));
   TRY(host::load_config(flags.folder / "server.toml", host::read_server_config));
   std::vector<std::string> nodes{"relay", "server"};

@@ -55,6 +55,15 @@ def test_flags_rewrite_a_config_until_it_is_edited(site):
     assert "You have edited box/robot-1.toml" in site.said("sandbox-1")
 
 
+def test_a_second_run_leaves_the_running_ones_configs(site):
+    model = Kserve(steady(0.5)).url
+    address = f"127.0.0.1:{free_port()}"
+    start(site, "--address", address, "--model", model, "--set", "robot.limits.max_speed=0.3")
+    second = site.leash("sandbox", "box", "--address", address, "--model", model)
+    assert "max_speed = 0.3" in (site.folder / "box/robot-1.toml").read_text()
+    assert second.returncode == 2 and "already runs in box" in second.stderr
+
+
 def test_bad_input_is_refused_with_its_mend(site):
     def refusal(*words):
         done = site.leash("sandbox", *words, "--address", f"127.0.0.1:{taken.getsockname()[1]}",
