@@ -124,7 +124,14 @@ Result<> make_unless_there(const fs::path& file, const std::vector<std::string>&
 // Robots that start later read their configs from the folder, so no second run may change those.
 Result<io::Descriptor> take_folder(const fs::path& folder) {
   fs::create_directories(folder);
-  io::Descriptor lock(folder, O_RDONLY | O_DIRECTORY);
+  const fs::path keyring = folder / kSandboxKeyring;
+  if (!fs::is_empty(folder) && !fs::exists(keyring)) {
+    return fail("{} holds other files; name a new folder, or an earlier sandbox's",
+                folder.string());
+  }
+  TRY(make_unless_there(keyring, {"keys", "init", keyring}));
+  // `leash keys` locks the folder itself.
+  io::Descriptor lock(folder / "sandbox.lock", O_RDONLY | O_CREAT);
   if (lock.is_open() && flock(lock.number(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno != EWOULDBLOCK) return io::cannot("lock", folder);
   return fail("a sandbox already runs in {}; end that one, or name another folder",
@@ -133,11 +140,6 @@ Result<io::Descriptor> take_folder(const fs::path& folder) {
 
 Result<> write_sandbox(const SandboxFlags& flags, std::map<std::string, ConfigKeys> kinds) {
   const fs::path keyring = flags.folder / kSandboxKeyring;
-  if (!fs::is_empty(flags.folder) && !fs::exists(keyring)) {
-    return fail("{} holds other files; name a new folder, or an earlier sandbox's",
-                flags.folder.string());
-  }
-  TRY(make_unless_there(keyring, {"keys", "init", keyring}));
   const auto add_node = [&](const std::string& role, const std::string& name) -> Result<> {
     const fs::path key = flags.folder / (name + ".key");
     TRY(make_unless_there(key, {"keys", "issue", keyring, name, "--role", role, "--out", key}));
