@@ -36,9 +36,9 @@ Result<host::Picture> picture_of(const RawImage& image) {
   std::shared_ptr<void> owner;
   if (image.data._release)
     owner.reset(std::exchange(const_cast<RawImage&>(image).data, {})._buffer, dds_free);
-  return jpeg::take_pixels(pixels, owner).map([](const auto& raw) {
-    return host::Picture{{}, raw};
-  });
+  const jpeg::SharedRaw raw = TRY(jpeg::take_pixels(pixels, owner));
+  TRY(check_no_spare_bytes(pixels));
+  return host::Picture{{}, raw};
 }
 
 // A localiser says so with a quaternion that is no rotation, or with a huge variance.

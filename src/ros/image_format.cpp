@@ -45,4 +45,16 @@ Result<PixelFormat> find_pixel_format(std::string_view encoding) {
   });
 }
 
+Result<> check_no_spare_bytes(const Pixels& pixels) {
+  const auto [data, size, width, height, format, stride] = pixels;
+  const std::size_t rows = jpeg::has_two_planes(format) ? height / 2 * 3 : height;
+  const std::size_t step =
+      stride != 0 ? stride : static_cast<std::size_t>(width) * jpeg::pixel_bytes(format);
+  if (size == rows * step) return {};
+  return fail(
+      "its data has {} bytes, and {} rows with a step of {} take {}; have the driver count each "
+      "row's padding in step, and publish no other padding",
+      size, rows, step, rows * step);
+}
+
 }  // namespace leash::ros

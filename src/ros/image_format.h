@@ -15,5 +15,8 @@ std::optional<std::string> find_image_fault(std::string_view format, std::string
 
 // From the `encoding` of a sensor_msgs/Image.
 Result<PixelFormat> find_pixel_format(std::string_view encoding);
+// For pixels that take_pixels() accepts. A ROS image's size is exact, so spare bytes are padding
+// that `step` or `height` leaves out, and the pixels are not where those say.
+Result<> check_no_spare_bytes(const Pixels& pixels);
 
 }  // namespace leash::ros

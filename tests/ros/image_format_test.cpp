@@ -15,5 +15,17 @@ TEST(ImageFormat, OnlyAGreyCameraMayGiveGrey) {
   }
 }
 
+TEST(ImageFormat, PaddingMustBeCountedInTheStep) {
+  const auto fits = [](std::size_t size, PixelFormat format, std::size_t step) {
+    const std::string bytes(size, 'x');
+    return check_no_spare_bytes(Pixels(bytes.data(), size, 200, 120, format, step)).has_value();
+  };
+  EXPECT_TRUE(fits(72'000, PixelFormat::kRgb8, 0));
+  EXPECT_TRUE(fits(80'640, PixelFormat::kRgb8, 672));
+  EXPECT_FALSE(fits(80'640, PixelFormat::kRgb8, 600));
+  EXPECT_TRUE(fits(36'000, PixelFormat::kNv12, 200));
+  EXPECT_FALSE(fits(38'400, PixelFormat::kNv12, 200));
+}
+
 }  // namespace
 }  // namespace leash::ros
