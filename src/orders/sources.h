@@ -44,7 +44,7 @@ inline constexpr SourceRules kSources[] = {
     {"other_computer", "another computer", "lift", "", true},
     {"hand", "a person's command", "lift", "stop", true},
     {"lost_order", "an order that may have been lost", "lift", "stop", true},
-    {"shared_topic", "stop nodes that shared a topic", "lift", "stop", true},
+    {"shared_topic", "nodes that shared a topic", "lift", "stop", true},
     {"stop_node", "a stop node", "", "", false},
     {"no_stop_node", "a missing stop node", "without", "without", false},
     {"base", "the base's fault", "lift", "fault", false},

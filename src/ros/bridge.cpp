@@ -131,15 +131,15 @@ void Bridge::on_open(Session& session) {
 
 void Bridge::subscribe_to_sensors(Participant& dds) {
   for (Camera& camera : cameras_) {
-    const auto take_image = [this, &camera](const auto& image, Origin) {
+    const auto take_image = [this, &camera](const auto& image, Origin origin) {
       // While the loop is held up, raw images would soon fill the memory.
       if (camera.waiting == kMostWaitingImages) return;
       ++camera.waiting;
-      loop_.post(
-          [this, &camera, stamp = stamp_of(image.header), picture = picture_of(image)]() mutable {
-            --camera.waiting;
-            on_image(camera, stamp, std::move(picture));
-          });
+      loop_.post([this, &camera, from = origin.publisher, stamp = stamp_of(image.header),
+                  picture = picture_of(image)]() mutable {
+        --camera.waiting;
+        on_image(camera, from, stamp, std::move(picture));
+      });
     };
     if (config_.ros.is_raw(camera.health.topic)) {
       dds.read(camera.health.topic, kRawImage, QosLevel::kBestEffort, take_image);
@@ -159,7 +159,8 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
     base_.hear_odometry(origin.alive_at(loop_.clock().now()));
     BaseState state = state_of(odometry);
     if (config_.robot.pose_on_map && is_lost(odometry)) std::fill_n(state.begin(), 3, NAN);
-    loop_.post(std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state));
+    loop_.post(std::bind_front(&Bridge::on_odometry, this, origin.publisher,
+                               stamp_of(odometry.header), state));
   };
   dds.read(config_.ros.odometry, kOdometry, QosLevel::kBestEffort, take_odometry);
 }
@@ -242,10 +243,22 @@ void Bridge::tell_list() {
   if (session()) session()->list.say(dispatch_.list());
 }
 
-void Bridge::on_image(Camera& camera, WallTime stamp, Result<host::Picture> picture) {
+bool Bridge::is_alone(PublisherId id, SensorSource& source, StampClock& clock, Health& health) {
+  using enum SensorSource::Verdict;
+  const SensorSource::Verdict verdict = source.hear(loop_.clock().now(), id);
+  if (verdict == kNew) clock.on_new_publisher();
+  if (verdict == kNew || verdict == kAlone) return true;
+  if (verdict == kShared) orders_.on_shared_sensor(health.topic);
+  health.trouble = "two nodes publish on it; end one, or give it a topic of its own";
+  return false;
+}
+
+void Bridge::on_image(Camera& camera, PublisherId from, WallTime stamp,
+                      Result<host::Picture> picture) {
+  if (!is_alone(from, camera.source, camera.clock, camera.health)) return;
   const std::optional<Instant> stamped = camera.clock.convert(stamp);
   if (!stamped || !picture) {
-    camera.health.trouble = stamped ? picture.error().message : bad_stamp(stamp);
+    camera.health.trouble = stamped ? picture.error().message : bad_stamp(camera.clock, stamp);
     return;
   }
   camera.health.well = true;
@@ -256,11 +269,12 @@ void Bridge::on_image(Camera& camera, WallTime stamp, Result<host::Picture> pict
   robot_.add_frame(captured, *std::move(picture), {state->begin(), state->end()});
 }
 
-void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
+void Bridge::on_odometry(PublisherId from, WallTime stamp, const BaseState& state) {
   for (Camera& camera : cameras_) camera.clock.watch();
+  if (!is_alone(from, odometry_source_, odometry_clock_, odometry_health_)) return;
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
   if (!measured || *measured < loop_.clock().now() - kOdometryReach) {
-    odometry_health_.trouble = bad_stamp(stamp);
+    odometry_health_.trouble = bad_stamp(odometry_clock_, stamp);
     return;
   }
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
@@ -299,7 +313,11 @@ bool Bridge::base_listens() const {
   return keeper_ || (session() && session()->commands.subscribers().current_count > 0);
 }
 
-std::string Bridge::bad_stamp(WallTime stamp) const {
+std::string Bridge::bad_stamp(const StampClock& clock, WallTime stamp) const {
+  if (clock.is_far_ahead()) {
+    return "its stamps have been over 50 ms ahead of this computer's clock; set its node's clock, "
+           "without use_sim_time, and start that node again";
+  }
   return fmt::format(
       "a header.stamp is {:.3f} s old by this computer's clock; stamps must be recent capture "
       "times on that clock, in order, without use_sim_time",

@@ -12,6 +12,7 @@
 #include "ros/connection.h"
 #include "ros/dispatch.h"
 #include "ros/orders.h"
+#include "ros/sensor_source.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
 #include "ros/track.h"
@@ -43,6 +44,7 @@ class Bridge {
         : name(std::move(own_name)), clock(time), health{std::move(topic)} {}
 
     std::string name;  // Empty for the main one.
+    SensorSource source;
     StampClock clock;
     Health health;
     std::atomic<int> waiting = 0;  // Its images that the loop has yet to take.
@@ -55,12 +57,14 @@ class Bridge {
   void tell_status(const std::string& json);
   void tell_list_soon();
   void tell_list();
-  void on_image(Camera& camera, WallTime stamp, Result<host::Picture> picture);
-  void on_odometry(WallTime stamp, const BaseState& state);
+  // Whether a message of that publisher's may be used.
+  bool is_alone(PublisherId id, SensorSource& source, StampClock& clock, Health& health);
+  void on_image(Camera& camera, PublisherId from, WallTime stamp, Result<host::Picture> picture);
+  void on_odometry(PublisherId from, WallTime stamp, const BaseState& state);
   std::unique_ptr<bases::DeployedKeeper> meet_keeper();
   void on_keepers_odometry(const bases::Reckoning& now);
   [[nodiscard]] bool base_listens() const;
-  [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
+  [[nodiscard]] std::string bad_stamp(const StampClock& clock, WallTime stamp) const;
   void review();
   void review(Health& health) const;
 
@@ -69,6 +73,7 @@ class Bridge {
   const host::Voice voice_;
   io::Warnings warnings_{voice_.warn};
   std::deque<Camera> cameras_;
+  SensorSource odometry_source_;
   StampClock odometry_clock_;
   Stillness stillness_;
   bool seen_at_rest_ = false;

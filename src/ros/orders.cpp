@@ -146,6 +146,10 @@ void Orders::on_known(PublisherId id, std::uint64_t number) {
   review();
 }
 
+void Orders::on_shared_sensor(const std::string& topic) {
+  obey([&](Instant) { rules_->on_shared_sensor(topic); });
+}
+
 void Orders::on_release(const Origin& origin, std::string_view what) {
   bool released = false;
   obey([&](Instant now) {
@@ -278,7 +282,8 @@ void Orders::report() {
       if (rules_of(one.key.source).released_by != "stop") continue;
       reported_.insert(fmt::format("held by {}; {}to release it: {}", one.describe(),
                                    one.key.source == orders::Source::kSharedTopic
-                                       ? "give each node its own entry in stop_topics, and then, "
+                                       ? "give each node its own entry in stop_topics, or its own "
+                                         "topic if it is a sensor, and then, "
                                        : "",
                                    release_command(settings_, "stop")));
     }

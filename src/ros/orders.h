@@ -37,6 +37,7 @@ class Orders {
   void on_count(PublisherId id, std::uint64_t number, Instant as_of);
   void on_restraint(PublisherId id, std::uint64_t number, bool found);
   void on_known(PublisherId id, std::uint64_t number);
+  void on_shared_sensor(const std::string& topic);
   void on_release(const Origin& origin, std::string_view what);
   void on_hold(const Origin& origin, bool hold);
   void on_limit(const Origin& origin, double m_s);

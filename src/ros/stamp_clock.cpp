@@ -1,6 +1,7 @@
 #include "ros/stamp_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace leash::ros {
 namespace {
@@ -36,6 +37,7 @@ void StampClock::watch() {
   if (stretches_.empty()) stretches_.push_back({now, offset});
   stretches_.back().until = now;
   if (std::chrono::abs(offset - stretches_.back().offset) > kSmallestStep) {
+    far_ahead_ &= offset > stretches_.back().offset;
     stretches_.push_back({now, offset});
   }
   while (stretches_.front().until < last_ || stretches_.size() > kMaxStretches) {
@@ -48,10 +50,14 @@ std::optional<Instant> StampClock::convert(WallTime stamp) {
   watch();
   const Instant now = stretches_.back().until;
   while (!leads_.empty() && leads_.front().seen_at < now - kLeadLife) leads_.pop_front();
-  if (ahead > 0us && ahead <= kMaxLead && !earliest_meaning(stamp)) {
+  const auto was_far_ahead = [&] { return !leads_.empty() && leads_.front().ahead > kMaxLead; };
+  far_ahead_ &= std::exchange(last_stamp_, stamp) <= stamp;
+  if (ahead > 0us && !earliest_meaning(stamp)) {
+    far_ahead_ |= ahead > kMaxLead && was_far_ahead();
     while (!leads_.empty() && leads_.back().ahead <= ahead) leads_.pop_back();
     leads_.push_back({now, ahead});
   }
+  if (far_ahead_ || was_far_ahead()) return std::nullopt;
   const std::optional<Instant> time =
       earliest_meaning(leads_.empty() ? stamp : stamp - leads_.front().ahead);
   last_ = time.value_or(last_);

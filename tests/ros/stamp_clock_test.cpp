@@ -82,6 +82,19 @@ TEST_F(StampClockTest, TakesAPublishersLeadOffItsStampsUntilItIsNoLongerSeen) {
   EXPECT_EQ(error_of_image(66ms), 300us);
 }
 
+TEST_F(StampClockTest, NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts) {
+  for (const int mend : {0, 1, 2}) {
+    for (int i = 0; i < 2; ++i, clock.time += 300ms) stamps.convert(clock.wall() + 200ms);
+    for (int i = 0; i < 100; ++i, clock.time += 100ms) {
+      ASSERT_FALSE(stamps.convert(clock.wall() + 200ms - 210ms));
+    }
+    if (mend == 0) stamps.on_new_publisher();
+    if (mend == 1) clock.step += 200ms;
+    if (mend == 2) stamps.convert(clock.wall() - 210ms);
+    EXPECT_EQ(error_of_image(66ms), 300us) << mend;
+  }
+}
+
 TEST(StampClock, NoStepsEverMakeAnImageLookYounger) {
   struct Image {
     Instant captured;

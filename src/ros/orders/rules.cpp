@@ -200,6 +200,10 @@ void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool
   strangers_.on_restraint(last > 0 ? std::max(now, found_by) : now, id, number, found || last > 0);
 }
 
+void Rules::on_shared_sensor(const std::string& topic) {
+  set_->keep({Source::kSharedTopic, Effect::kStop, topic}, true, {.about = "on " + topic});
+}
+
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {
   hear(now, origin);
   review(now);

@@ -73,6 +73,8 @@ class Rules {
   // These two leave the Set alone, and return whether a review() is due.
   bool on_count(Instant now, PublisherId id, std::uint64_t number, Instant as_of);
   bool on_known(Instant now, PublisherId id, std::uint64_t number);
+  // Which of the two is left later could not be told, so the stop outlasts the sharing.
+  void on_shared_sensor(const std::string& topic);
   Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
   // False if the word is no mere repeat, but another publisher's stricter one stands.
   bool on_hold(Instant now, const Origin& origin, bool hold);

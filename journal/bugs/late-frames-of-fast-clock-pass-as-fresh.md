@@ -1,0 +1,15 @@
+# Late frames of a camera whose clock was ahead passed as fresh
+
+Area: cameras. Status: fixed.
+
+**Found by** a model testing the ROS bridge.
+
+**How it showed.** A camera's stamps were 200 ms ahead. Its prompt frames were refused, and those that came 210 ms late drove for 600 ms from their exposure.
+
+**Cause.** A lead of over 50 ms cost one frame, and was forgotten.
+
+**Fix.** Every lead is remembered. One of over 50 ms refuses the topic for 5 s. A second in that time refuses it until a clock is set or the publisher changes, since a lasting delay looks just like a mended clock.
+
+**Test.** `StampClockTest.NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts`.
+
+**Cost.** One wild stamp stands the robot for 5 s. A node whose clock is slewed back from such a lead must be restarted.
