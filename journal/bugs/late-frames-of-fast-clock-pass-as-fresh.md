@@ -8,8 +8,8 @@ Area: cameras. Status: fixed.
 
 **Cause.** A lead of over 50 ms cost one frame, and was forgotten.
 
-**Fix.** Every lead is remembered. One of over 50 ms refuses the topic for 5 s. A second in that time refuses it until a clock is set or the publisher changes, since a lasting delay looks just like a mended clock.
+**Fix.** Every lead is taken off the stamps of the next 5 s. A second lead of over 50 ms in that time refuses the topic until a clock is set or the publisher changes, since a lasting delay looks just like a mended clock. A stamp that the next one falls behind was wild, and costs only its own message.
 
-**Test.** `StampClockTest.NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts`.
+**Test.** `StampClockTest.NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts`, and `AGreatLeadThatWasSeenOnceIsTakenOffALateStamp`.
 
-**Cost.** One wild stamp stands the robot for 5 s. A node whose clock is slewed back from such a lead must be restarted.
+**Cost.** A node whose clock is slewed back from such a lead must be restarted.

@@ -50,18 +50,24 @@ std::optional<Instant> StampClock::convert(WallTime stamp) {
   watch();
   const Instant now = stretches_.back().until;
   while (!leads_.empty() && leads_.front().seen_at < now - kLeadLife) leads_.pop_front();
-  const auto was_far_ahead = [&] { return !leads_.empty() && leads_.front().ahead > kMaxLead; };
-  far_ahead_ &= std::exchange(last_stamp_, stamp) <= stamp;
+  // Stamps fall only if the last one was wild, or their clock has been set back.
+  if (std::exchange(last_stamp_, stamp) > stamp) on_new_publisher();
   if (ahead > 0us && !earliest_meaning(stamp)) {
-    far_ahead_ |= ahead > kMaxLead && was_far_ahead();
+    far_ahead_ |= ahead > kMaxLead && !leads_.empty() && leads_.front().ahead > kMaxLead;
     while (!leads_.empty() && leads_.back().ahead <= ahead) leads_.pop_back();
     leads_.push_back({now, ahead});
+    if (ahead > kMaxLead) return std::nullopt;
   }
-  if (far_ahead_ || was_far_ahead()) return std::nullopt;
+  if (far_ahead_) return std::nullopt;
   const std::optional<Instant> time =
       earliest_meaning(leads_.empty() ? stamp : stamp - leads_.front().ahead);
   last_ = time.value_or(last_);
   return time;
+}
+
+void StampClock::on_new_publisher() {
+  far_ahead_ = false;
+  std::erase_if(leads_, [](const Lead& lead) { return lead.ahead > kMaxLead; });
 }
 
 std::optional<Instant> StampClock::earliest_meaning(WallTime stamp) const {

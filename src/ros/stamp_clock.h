@@ -17,12 +17,12 @@ class StampClock {
   // Steps are seen by comparing the two clocks, so call this often while the topic is silent.
   void watch();
   // Absent if the wall clock has not shown `stamp` since the last message's capture. A publisher
-  // whose clock proves to be ahead, by up to 50 ms, has that lead taken off its stamps. One that
-  // is further ahead has all its stamps refused, since those that come late would seem fresh.
+  // whose clock proves to be ahead has that lead taken off its stamps.
   std::optional<Instant> convert(WallTime stamp);
-  // That has been seen twice. A delay hides a lead, so it counts until either clock is set.
+  // A lead of over 50 ms has been seen twice. A lasting delay would hide that lead, so all stamps
+  // are refused until either clock is set.
   [[nodiscard]] bool is_far_ahead() const { return far_ahead_; }
-  void on_new_publisher() { far_ahead_ = false; }
+  void on_new_publisher();
 
  private:
   // A time in which the wall clock did not step. Its stamps may name moments before it began, since

@@ -82,6 +82,20 @@ TEST_F(StampClockTest, TakesAPublishersLeadOffItsStampsUntilItIsNoLongerSeen) {
   EXPECT_EQ(error_of_image(66ms), 300us);
 }
 
+TEST_F(StampClockTest, AGreatLeadThatWasSeenOnceIsTakenOffALateStamp) {
+  clock.time += 1s;
+  EXPECT_FALSE(stamps.convert(clock.wall() + 200ms));
+  clock.time += 300ms;
+  EXPECT_EQ(stamps.convert(clock.wall() + 200ms - 210ms), clock.now() - 210ms - 300us);
+}
+
+TEST_F(StampClockTest, AWildStampCostsOnlyItsOwnMessage) {
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_FALSE(stamps.convert(clock.wall() + 1h));
+    EXPECT_EQ(error_of_image(66ms), 300us);
+  }
+}
+
 TEST_F(StampClockTest, NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts) {
   for (const int mend : {0, 1, 2}) {
     for (int i = 0; i < 2; ++i, clock.time += 300ms) stamps.convert(clock.wall() + 200ms);
