@@ -229,7 +229,7 @@ TEST_F(RulesTest, ANodeThatNeverRepeatsMayGiveItsInstructionAnewButEndsNoParkSo)
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
   for (const bool parks : {false, false, true}) {
     ASSERT_TRUE(replaces(live(kDispatcher), parks));
-    after(10s);
+    after(5s);
     EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), parks ? kPassedOver : kObey);
   }
 }
@@ -596,7 +596,7 @@ TEST_F(RulesTest, AnOldHistoryLiftsNobodyElsesHold) {
   after(10s);
   rules.on_hold(now, live(kPerson), true);
   const Origin old = live(kNode);
-  after(11s);
+  after(6s);
   rules.on_hold(now, replayed(old), false);
   EXPECT_TRUE(held());
 }
