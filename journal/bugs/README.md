@@ -141,12 +141,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A ROS image with hidden padding drove the robot](padded-image-drives-sheared.md) | fixed |
 | [A forward step of the wall clock made a frame look younger](forward-step-makes-frame-younger.md) | fixed |
 | [A frozen, nearly black raw picture drives under a drawn clock](dark-frozen-picture-drives.md) | fixed |
 | [A goal image that was no JPEG was accepted](non-jpeg-goal-accepted.md) | fixed |
 | [A goal image with a hole was accepted, and its task never ended](holed-goal-accepted.md) | fixed |
 | [A holed JPEG spoilt every frame that carried it as a past one](damaged-frame-spoils-later-ones.md) | fixed |
 | [A relay could keep asking for a frame that never came](slow-camera-is-never-asked.md) | fixed |
+| [A second publisher on a sensor's topic steered the robot](second-camera-steers-robot.md) | fixed |
 | [A stuck camera that kept stamping its last picture drove a robot 5 m](frozen-camera-drives.md) | fixed |
 | [A very fast camera wraps the robot's table of frames](fast-camera-wraps-frame-table.md) | fixed |
 | [A whole frame that looked torn was refused while the scene stood still](whole-frame-refused-for-ever.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
@@ -156,6 +158,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Frames waited in vain for a camera that delivers late](slower-camera-stalls-robot.md) | fixed |
 | [Handing a frame over twice wiped the past frames](repeated-frames.md) | fixed |
 | [JPEGs with an old frame's bytes drove](stale-tail-flat-bottom.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
+| [Late frames of a camera whose clock was ahead passed as fresh](late-frames-of-fast-clock-pass-as-fresh.md) | fixed |
 
 ## Guard
 
@@ -218,6 +221,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
+| [A refused sandbox took away the running one's speed limit](refused-sandbox-drops-running-ones-limit.md) | fixed |
 | [A report charged almost nothing for robots that were down](dead-robots-cost-nothing.md) | replaced by [fault-costs.md](../fault-costs.md) |
 | [Capacity measured a fleet's start, and sampled faults of relays wrongly](capacity-cuts-warm-up.md) | fixed |
 | [Capacity misread three kinds of latency file](capacity-misreads-latencies.md) | fixed |
@@ -524,6 +528,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
 | [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
+| [A robot whose program changed directory saved no orders](chdir-loses-robots-orders.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
 | [A robot's old copy vouched for a restored relay](stale-copy-vouches-for-stale-relay.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
