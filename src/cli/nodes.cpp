@@ -38,7 +38,7 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   warn_of_cut_buffer(*socket);
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
                         config.orders_file);
-  const ops::Port http = TRY(open_http(config.http));
+  const ops::Port http = TRY(open_http(config.options.http));
   const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
   host::Signals signals(
       loop, [&] { relay.drain(); },
@@ -62,7 +62,7 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
       "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
       "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes, and "
       "has the digest {}\n",
-      options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
+      options.name, options.address, config.listen, options.http, fmt::join(options.relays, ", "),
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
       io::count_nodes(config.keyring), io::digest(config.keyring));
   if (!config.keyring.site.name.empty()) fmt::print("  its site is {}\n", config.keyring.site.name);

@@ -170,7 +170,7 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
     TRY(host::load_config(flags.folder / "archive.toml", archive::read_service_config));
     nodes.emplace_back("archive");
   }
-  if (const Result<ops::Port> free = ops::Port::open(relay.http); !free) {
+  if (const Result<ops::Port> free = ops::Port::open(relay.options.http); !free) {
     return fail("{}; choose another port with --address", free.error().message);
   }
 
@@ -181,7 +181,7 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
     children.emplace(node, TRY(start_command({node, flags.folder / (node + ".toml")})));
   }
   const ops::Port page = TRY(ops::Port::open("127.0.0.1:0"));
-  const auto watch = [&]() -> Result<> { ops::watch_for_ever(page, {{relay.http}}); };
+  const auto watch = [&]() -> Result<> { ops::watch_for_ever(page, {{relay.options.http}}); };
   children.emplace("live page", TRY(lab::Child::start("leash-watch", "watch", watch)));
   fmt::print(
       "The sandbox runs until Ctrl-C. Watch it live at http://{}/\n"

@@ -27,7 +27,9 @@ struct Delays {
 struct OrdersView {
   std::vector<wire::Order> in_force;
   bool catching_up = false;          // It steers no robot meanwhile.
-  std::vector<std::string> awaited;  // The relays that it has yet to hear, if so.
+  std::vector<std::string> awaited;  // The members whose orders it lacks, or may lack.
+  bool gives_orders = false;         // Its site does, as far as this relay knows.
+  bool unready = false;              // It would steer through an order after losing its disk.
   std::string disk_trouble;
 };
 
@@ -143,6 +145,7 @@ struct View {
   std::optional<double> line_mbit_s;          // Of frames, while its site's line holds robots back.
   std::set<std::uint64_t> drained_elsewhere;  // Boots of servers that other relays heard drain.
   std::map<std::string, std::string> relays;  // Addresses by name, this relay's too.
+  std::map<std::string, std::string> https;   // Likewise, each `http` that is not its `address`.
   std::vector<std::string> doubled_relays;    // Names that two running relays use.
   std::set<std::string> absent_seeds;         // Addresses that it was given, with no relay there.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.

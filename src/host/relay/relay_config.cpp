@@ -81,7 +81,7 @@ RelayConfig read_relay_config(config::Table root) {
       {{"auto", Ride::kAuto}, {"smooth", Ride::kSmooth}, {"furthest", Ride::kFurthest}});
 
   config.listen = read_address(root, "listen", fmt::format("[::]:{}", reached.port));
-  config.http = read_address(root, "http", fmt::format("127.0.0.1:{}", reached.port));
+  config.options.http = read_address(root, "http", fmt::format("127.0.0.1:{}", reached.port));
 
   config.keyring_file = root.path("keyring");
   config.keyring = read_keyring(root);

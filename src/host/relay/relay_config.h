@@ -16,7 +16,6 @@ inline constexpr Duration kLoadPeriod = 250ms;
 struct RelayConfig {
   relay::Options options;
   std::string listen;
-  std::string http;
   std::filesystem::path keyring_file;
   io::Keyring keyring;
   std::filesystem::path orders_file;

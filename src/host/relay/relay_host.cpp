@@ -7,6 +7,14 @@
 #include "orders/order.h"
 
 namespace leash::host {
+namespace {
+
+bool lists_pool(const io::Keyring& keyring) {
+  return std::ranges::any_of(
+      keyring.nodes, [](const auto& entry) { return entry.second.role == wire::Role::kPool; });
+}
+
+}  // namespace
 
 RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
                      const relay::Options& options, io::Warn warn,
@@ -27,6 +35,7 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
       max_wait_(options.max_wait),
       keyring_digest_(io::digest(keyring)),
       site_(keyring.site),
+      lists_pool_(lists_pool(keyring)),
       secret_ids_(io::secret_ids(keyring)),
       orders_(orders_file) {
   join_region(keyring);
@@ -38,6 +47,7 @@ void RelayHost::set_keyring(io::Keyring keyring) {
   node_.reseal_orders();
   keyring_digest_ = io::digest(keyring);
   site_ = keyring.site;
+  lists_pool_ = lists_pool(keyring);
   join_region(keyring);
   secret_ids_ = io::secret_ids(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
@@ -59,7 +69,8 @@ std::future<RelayHost::Snapshot> RelayHost::snapshot() {
                     now - started_,
                     max_wait_,
                     keyring_digest_,
-                    site_};
+                    site_,
+                    lists_pool_};
   });
 }
 

@@ -24,6 +24,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
     Duration max_wait{};
     std::string keyring_digest;
     wire::Site site;
+    bool lists_pool = false;  // Its keyring does.
   };
 
   // With no `orders_file`, it confirms no order.
@@ -51,6 +52,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
   const Duration max_wait_;
   std::string keyring_digest_;
   wire::Site site_;
+  bool lists_pool_;
   std::vector<std::uint32_t> secret_ids_;
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;

@@ -84,10 +84,13 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_build(std::string(build()));
   state.set_keyring_digest(snapshot.keyring_digest);
   add_orders(snapshot.view.orders, state);
+  state.set_gives_orders(snapshot.view.orders.gives_orders);
+  state.set_orders_unready(snapshot.view.orders.unready);
   auto latencies = usual_latencies(snapshot.view);
   for (const relay::RobotView& view : snapshot.view.robots) {
     RobotState& robot = *state.add_robots() = state_in(snapshot.at, view);
     robot.mutable_delays()->set_model_ms(latencies[view.model_version] / 1ms);
+    robot.set_relay_catching_up(state.catching_up());
   }
   for (const auto& [view, sign_off] : snapshot.view.signed_off) {
     *(*state.add_signed_off() = state_in(snapshot.at, view)).mutable_sign_off() = sign_off;
@@ -174,7 +177,9 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
     server.set_known_ms(registry_.servers().at(server.name()).state.known_ms());
     add_best_latency(snapshot.at, server);
+    has_heard_replica_ |= !server.pool().empty();
   }
+  state.set_has_pool(snapshot.lists_pool || has_heard_replica_);
   std::erase_if(paces_, [&](auto& entry) { return snapshot.at - entry.second.seen > 1min; });
   shortage_.see(snapshot.at, state);
   if (std::exchange(duty_, snapshot.view.duty) != snapshot.view.duty) duty_since_ = snapshot.at;
@@ -205,9 +210,17 @@ void Sampler::add_best_latency(Instant now, ServerState& server) {
 
 void Sampler::add_lost_relays(Instant now, const relay::View& view, RelayState& state) {
   for (const auto& [name, address] : view.relays) peers_[name] = {address, now};
+  for (const auto& [name, http] : view.https) {
+    if (view.relays.contains(name)) peers_[name].http = http;
+  }
   std::erase_if(peers_,
                 [&](const auto& peer) { return now - peer.second.heard > kRelayMissedFor; });
   for (const auto& [name, peer] : peers_) {
+    if (!peer.http.empty()) {
+      wire::RelayAddress& http = *state.add_https();
+      http.set_name(name);
+      http.set_address(peer.http);
+    }
     if (view.relays.contains(name)) continue;
     LostRelay& lost = *state.add_lost();
     lost.mutable_relay()->set_name(name);

@@ -29,6 +29,7 @@ class Sampler {
   struct Peer {
     std::string address;
     Instant heard;
+    std::string http;
   };
 
   // What one boot of a server, with one version, has shown that it can do.
@@ -51,6 +52,7 @@ class Sampler {
   Odometer odometer_;
   ShortageMeter shortage_;
   relay::Duty duty_ = relay::Duty::kSteering;
+  bool has_heard_replica_ = false;
   Instant duty_since_ = Instant::min();
   std::map<std::string, Instant> unlent_at_;  // When each server last lent it nothing.
   std::map<std::string, Peer> peers_;

@@ -195,7 +195,9 @@ void Marshal::describe(Instant now, View& view) const {
   OrdersView& shown = view.orders;
   shown.disk_trouble = replica_.disk_trouble();
   shown.catching_up = !replica_.steers();
-  if (shown.catching_up) shown.awaited = replica_.awaited(now);
+  shown.awaited = replica_.awaited(now);
+  shown.gives_orders = replica_.gives_orders();
+  shown.unready = replica_.must_hear() == 0;
   shown.in_force.assign(replica_.book().orders().begin(), replica_.book().orders().end());
   for (RobotView& seen : view.robots) {
     if (const RobotLink* robot = fleet_.find(seen.name)) describe(now, *robot, seen);

@@ -66,6 +66,9 @@ class Replica {
   };
   // Of an order that is in force.
   [[nodiscard]] Arrival arrival(orders::Id id) const { return arrivals_.at(id); }
+  [[nodiscard]] bool gives_orders() const;
+  // As in OrderMark.
+  [[nodiscard]] std::uint32_t must_hear() const;
   [[nodiscard]] std::string disk_trouble() const { return gives_orders() ? disk_trouble_ : ""; }
   // The members whose orders it lacks, or may lack.
   [[nodiscard]] std::vector<std::string> awaited(Instant now) const;
@@ -103,10 +106,8 @@ class Replica {
   void tell_peers();
   void serve_peer(Instant now, Peer& peer);
   Hearing count_echoes(Instant now);
-  [[nodiscard]] bool gives_orders() const;
   [[nodiscard]] bool may_yet_be_dialled() const;
   [[nodiscard]] bool is_witnessed(Instant now);
-  [[nodiscard]] std::uint32_t must_hear() const;
   [[nodiscard]] std::optional<BookVersion> version_of(std::uint64_t digest) const;
   [[nodiscard]] wire::Edition edition() const;
   [[nodiscard]] wire::OrderMark mark() const;

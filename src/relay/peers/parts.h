@@ -25,7 +25,7 @@ struct Parts {
   Parts(Instant now, Options given, wire::Network& network, std::uint64_t seed,
         std::function<void(Instant, RobotLink&)> tell)
       : options(std::move(given)),
-        mesh(options.name, options.address, options.relays, network, seed),
+        mesh(options.name, options.address, options.http, options.relays, network, seed),
         fleet(network),
         pool(network),
         scheduler(fleet, pool, counts, options.max_wait, options.ride, seed, std::move(tell)),
