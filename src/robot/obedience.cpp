@@ -81,14 +81,16 @@ void Obedience::review(Instant now) {
   const auto binds = [&](const wire::Order& order) {
     return !std::ranges::binary_search(outside_, id(order));
   };
-  std::vector<orders::Id> outside;
+  outside_.clear();
+  const std::vector<orders::Id> was_clear_of = std::exchange(clear_of_, {});
   for (const wire::Order& order : selected_) {
-    if (fix_ && orders::metres_outside(order.robots(), fix_->position) >
-                    fix_->radius_m + (binds(order) ? kClearlyOutsideM : 0)) {
-      outside.push_back(id(order));
-    }
+    if (!fix_) break;
+    const double outside_m = orders::metres_outside(order.robots(), fix_->position);
+    const bool was_clear = std::ranges::binary_search(was_clear_of, id(order));
+    if (outside_m <= (was_clear ? 0 : fix_->radius_m + kClearlyOutsideM)) continue;
+    clear_of_.push_back(id(order));
+    if (outside_m > fix_->radius_m) outside_.push_back(id(order));
   }
-  outside_ = std::move(outside);
   auto here = std::views::filter(selected_, binds);
   if (std::ranges::equal(here, binding_, {}, id, id)) return;
   binding_ = std::vector(here.begin(), here.end());

@@ -57,6 +57,8 @@ class Obedience {
   std::vector<wire::Order> selected_;  // For this robot, somewhere.
   std::vector<wire::Order> binding_;   // Here.
   std::vector<orders::Id> outside_;    // The rest.
+  // It has been clearly outside these, and no position since has been inside, or missing.
+  std::vector<orders::Id> clear_of_;
   orders::Strictest strictest_;
   std::optional<Pin> pin_;
   std::uint64_t fault_ = 0;

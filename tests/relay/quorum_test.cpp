@@ -199,6 +199,122 @@ TEST_F(Quorum, ConfirmsNothingWhileAMemberWouldNotWaitAfterAWipe) {
   EXPECT_TRUE(confirms());
 }
 
+TEST_F(Quorum, ConfirmsNothingWhereOnlyANameServerCountsTheRelays) {
+  board_.dns["all"] = {"a"};
+  listed_ = {"all"};
+  restart("a");
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_FALSE(confirms());
+  board_.dns["all"] = {"a", "b"};
+  restart("b");
+  EXPECT_THAT(run({.give = hold()}).troubles, testing::Contains(HasSubstr("[a, b] would steer")));
+
+  listed_ = {"all", "a", "b"};
+  restart("a");
+  restart("b");
+  ASSERT_TRUE(confirms());
+  kill({"a", "b"});
+  board_.dns["all"] = {"a"};
+  hosts_["a"].disk.Clear();
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+}
+
+TEST_F(Quorum, CountsNoSecondAddressOfAName) {
+  board_.dns = {{"a.test", {"a", "a6"}}, {"b.test", {"b", "b6"}}};
+  listed_ = {"a.test", "b.test"};
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+  EXPECT_THAT(view("a").awaited, ElementsAre("b.test"));
+  restart("b");
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Quorum, TakesOnlyTheirNumberFromAKeyringsOuterAddresses) {
+  options_.keyring_lists_relays = true;
+  listed_ = {"outer-a", "outer-b"};
+  restart("a");
+  EXPECT_FALSE(drives_at("a"));
+  start_with("b", {"a"}, {.lists_operator = true});
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_TRUE(confirms());
+}
+
+TEST_F(Quorum, IsOneRelayWhereTheKeyringListsOne) {
+  options_.keyring_lists_relays = true;
+  listed_ = {"outer"};
+  restart("a");
+  EXPECT_FALSE(steers("a"));
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_TRUE(confirms());
+  EXPECT_THAT(hosts_["a"].relay->view(board_.now()).absent_seeds, testing::IsEmpty());
+
+  // A second relay that finds the first by that address would not wait after a wipe.
+  start_with("a", {"b"}, {.lists_operator = true});
+  start_with("b", {"a"}, options_);
+  EXPECT_FALSE(drives_at("b"));
+  EXPECT_THAT(run({.give = hold()}).troubles, testing::Contains(HasSubstr("[b] would steer")));
+}
+
+// It echoes greetings as a relay of b9fe3438 does once it has caught up.
+class EarlierRelay final : public wire::Node {
+ public:
+  explicit EarlierRelay(rig::Port& port) : port_(port) { port.plug(*this); }
+
+  void on_link_up(Instant /*now*/, LinkId link, const wire::Identity& /*peer*/) override {
+    channels_.try_emplace(link, port_, link);
+  }
+  void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    wire::Envelope message;
+    if (channels_.at(link).receive(now, datagram, message) != wire::Channel::Received::kMessage ||
+        !message.has_hello()) {
+      return;
+    }
+    wire::Hello& echo = *message.mutable_hello();
+    echo.set_is_echo(true);
+    echo.set_address("b");
+    echo.mutable_orders()->Clear();
+    echo.mutable_orders()->set_sure(true);
+    channels_.at(link).send(message);
+  }
+  void on_timer(Instant /*now*/) override {}
+  [[nodiscard]] Instant next_timer() const override { return kNever; }
+
+ private:
+  rig::Port& port_;
+  std::map<LinkId, wire::Channel> channels_;
+};
+
+TEST_F(Quorum, OutlastsAnUpgradeBesideADeadRelayButNotAWipe) {
+  const EarlierRelay b(board_.add("b", wire::Role::kRelay));
+  listed_ = {"a", "b", "address-of-c"};
+  wire::Edition& kept = *hosts_["a"].disk.add_sites()->mutable_edition();
+  for (const char* name : {"a", "b", "c"}) kept.add_relays(name);
+  restart("a");
+  EXPECT_THAT(view("a").awaited, ElementsAre("b", "c"));
+  EXPECT_TRUE(board_.run_until([&] { return steers("a"); }));
+  board_.run_for(10ms);
+  hosts_["a"].disk.Clear();
+  restart("a");
+  EXPECT_FALSE(board_.run_until([&] { return steers("a"); }));
+  restart("a");
+  EXPECT_FALSE(board_.run_until([&] { return steers("a"); }));
+}
+
+TEST_F(Quorum, KeepsTheLiftOfAHoldAsideWithThatHold) {
+  open_site({"a", "b"});
+  kill({"b"});
+  restart("a");
+  EXPECT_FALSE(confirms());
+  const orders::Findings lifted = lift_the_last();
+  EXPECT_FALSE(lifted.refused || lifted.durable());
+  restart("b");
+  EXPECT_TRUE(drives_at("a"));
+  EXPECT_EQ(run({.history = true}).history.message().entries_size(), 1);
+}
+
 TEST_F(Quorum, KeepsAHoldAsideThroughARestart) {
   open_site({"a", "b"});
   kill({"b"});

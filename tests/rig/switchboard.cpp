@@ -7,6 +7,12 @@
 
 namespace leash::rig {
 
+bool Port::is_name(const std::string& host) const { return board_.dns.contains(host); }
+
+std::vector<std::string> Port::look_up(const std::string& host, Duration /*max_age*/) {
+  return is_name(host) ? board_.dns.at(host) : std::vector{host};
+}
+
 LinkId Port::dial(const std::string& address) {
   const LinkId link{++board_.links_};
   links_[link] = nullptr;

@@ -32,6 +32,8 @@ class Port final : public wire::Network {
 
   [[nodiscard]] std::uint64_t received() const { return received_; }
 
+  [[nodiscard]] bool is_name(const std::string& host) const override;
+  std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override { links_.erase(link); }
   void send(LinkId link, std::string_view bytes) override;
@@ -72,6 +74,8 @@ class Switchboard {
   }
   // False if `limit` passed first.
   bool run_until(const std::function<bool()>& done, Duration limit = 10s);
+
+  std::map<std::string, std::vector<std::string>> dns;
 
  private:
   friend class Port;

@@ -58,6 +58,14 @@ TEST_F(Obeying, AnAreaBindsARobotThatMayBeInside) {
   EXPECT_EQ(mark().binding().ids_size(), 1);
 }
 
+TEST_F(Obeying, AnAreaFreesARobotThatProvesNeverToHaveEntered) {
+  hold_area(1);
+  EXPECT_FALSE(is_held_at(-1));
+  EXPECT_TRUE(is_held_at(-0.15, 0.19));
+  EXPECT_FALSE(is_held_at(-0.15, 0.1));
+  EXPECT_TRUE(is_held_at(-0.1, 0.19) && is_held_at(0.01) && is_held_at(-0.15));
+}
+
 TEST_F(Obeying, AMarkStaysSmallUnderManyAreas) {
   for (std::uint32_t number = 1; number < 50; ++number) hold_area(number);
   EXPECT_TRUE(mark().binding().more_areas());

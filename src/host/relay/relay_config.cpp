@@ -86,6 +86,7 @@ RelayConfig read_relay_config(config::Table root) {
   config.keyring_file = root.path("keyring");
   config.keyring = read_keyring(root);
   if (!root.has("relays")) options.relays = config.keyring.site.relays;
+  options.orders.keyring_lists_relays = !root.has("relays");
   read_order_keys(root, config);
   return config;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/random.h"
 
@@ -10,10 +11,14 @@ namespace leash::relay {
 
 using Seed = wire::Roster::Seed;
 
-Members::Members(std::string own_name, const OrderOptions& options)
+Members::Members(std::string own_name, std::string own_address, const OrderOptions& options,
+                 const wire::Network& network)
     : own_name_(std::move(own_name)),
+      own_address_(std::move(own_address)),
       retired_(options.retired),
-      is_alone_(options.catch_up == CatchUp::kAlone) {
+      is_alone_(options.catch_up == CatchUp::kAlone),
+      keyring_lists_relays_(options.keyring_lists_relays),
+      network_(network) {
   merge(options.kept.members());
   if (options.kept.has_members()) return;
   // The file of an earlier release has only names, of relays that promised nothing.
@@ -53,6 +58,8 @@ void Members::set_seeds(std::vector<Seed> seeds) {
   if (seeds == seeds_) return;
   seeds_ = std::move(seeds);
   for (const Seed& seed : seeds_) {
+    hosts_.insert(seed.host);
+    if (seed.name == own_name_) own_hosts_.insert(seed.host);
     if (Member* member = find_or_add(seed.name)) member->seeds.insert(seed.host);
   }
   count();
@@ -72,17 +79,49 @@ void Members::on_silence(const std::string& name) {
     count();
 }
 
+void Members::on_all_dialled() {
+  if (!std::exchange(has_dialled_all_, true)) count();
+}
+
 bool Members::is_retired(const std::string& name) const {
   return is_alone_ || std::ranges::count(retired_, name) > 0;
 }
 
-// The known relays that were at that host, and have not answered there in this boot.
-std::size_t Members::silent_at(const std::string& host) const {
-  return std::ranges::count_if(known_, [&](const auto& entry) {
-    const auto& [name, member] = entry;
-    return (member.address == host || member.seeds.contains(host)) &&
-           !std::ranges::binary_search(seeds_, Seed{host, name});
+// Those at which no relay was ever known, and that the operator has not retired.
+std::vector<std::string> Members::unexplained_hosts() const {
+  std::vector<std::string> hosts;
+  for (const std::string& host : hosts_) {
+    const auto was_there = [&](const auto& entry) { return entry.second.was_at(host); };
+    if (!own_hosts_.contains(host) && !is_retired(host) && std::ranges::none_of(known_, was_there))
+      hosts.push_back(host);
+  }
+  return hosts;
+}
+
+void Members::add_unmet_relays() {
+  const std::vector<std::string> hosts = unexplained_hosts();
+  // A member of which only the name is known may be at one of those, and is awaited anyway.
+  std::size_t met = std::ranges::count_if(std::views::keys(others_), [&](const std::string& name) {
+    return known_.at(name).address.empty() && known_.at(name).seeds.empty();
   });
+  // Addresses that only outsiders can reach still tell how many relays there are.
+  const bool only_count = keyring_lists_relays_ && hosts.size() == hosts_.size();
+  if (only_count) met = size();
+  for (const std::string& host : hosts | std::views::drop(met)) others_.emplace(host, 0);
+  are_seeds_for_outsiders_ = only_count && met >= hosts.size();
+  // Before it takes itself to be alone, each address has its say.
+  for (const Seed& seed : seeds_) {
+    if (others_.empty() && !has_dialled_all_ && seed.name.empty() && !is_retired(seed.host))
+      others_.emplace(seed.host, 0);
+  }
+}
+
+bool Members::leads_to_another(const std::string& host) const {
+  const auto is_there = [&](const auto& entry) {
+    return others_.contains(entry.first) && entry.second.was_at(host);
+  };
+  return !own_hosts_.contains(host) &&
+         (others_.contains(host) || std::ranges::any_of(known_, is_there));
 }
 
 void Members::count() {
@@ -91,12 +130,20 @@ void Members::count() {
   for (const auto& [name, member] : known_) {
     if (member.is_here || !is_retired(name)) others_[name] = member.must_hear;
   }
-  std::map<std::string, std::size_t> unanswered;  // A host's name may have several addresses.
-  for (const Seed& seed : seeds_) {
-    if (!seed.name.empty() || is_retired(seed.host)) continue;
-    const std::size_t nth = ++unanswered[seed.host];
-    if (nth > silent_at(seed.host) && !others_.emplace(seed.host, 0).second)
-      others_.emplace(fmt::format("{} ({})", seed.host, nth), 0);
+  add_unmet_relays();
+  const bool names_another =
+      std::ranges::any_of(hosts_, [&](const std::string& host) { return leads_to_another(host); });
+  if (keyring_lists_relays_) {
+    config_tells_ =
+        others_.empty() || (hosts_.size() > 1 && (are_seeds_for_outsiders_ || names_another));
+  } else if (others_.empty()) {
+    // A name may come to stand for a relay that starts while this one is down.
+    const auto is_alias = [&](const std::string& host) {
+      return network_.is_name(host) && host != own_address_;
+    };
+    config_tells_ = is_alone_ || !retired_.empty() || std::ranges::none_of(hosts_, is_alias);
+  } else {
+    config_tells_ = names_another;
   }
 }
 
@@ -106,17 +153,6 @@ std::set<std::string> Members::names() const {
     if (others_.contains(name)) names.insert(name);
   }
   return names;
-}
-
-bool Members::config_names_another() const {
-  return std::ranges::any_of(seeds_, [&](const Seed& seed) {
-    const auto is_there = [&](const auto& entry) {
-      const auto& [name, member] = entry;
-      return others_.contains(name) &&
-             (member.address == seed.host || member.seeds.contains(seed.host));
-    };
-    return others_.contains(seed.host) || std::ranges::any_of(known_, is_there);
-  });
 }
 
 wire::Members Members::news(std::uint32_t own_must_hear) const {

@@ -1,5 +1,8 @@
 // The relays that hold a site's orders: all that were ever listed or heard. Only the operator
 // retires one, since a quorum that shrinks by itself proves nothing.
+//
+// A member is known by its name. An entry of `relays` stands for one relay at least, and for no
+// more than that: what a name server says of the entry today proves nothing about the next start.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +22,8 @@ inline constexpr std::uint32_t kUnbound = wire::kMaxRelays;
 
 class Members {
  public:
-  Members(std::string own_name, const OrderOptions& options);
+  Members(std::string own_name, std::string own_address, const OrderOptions& options,
+          const wire::Network& network);
 
   // These three are hearsay, which a relay's own word outranks.
   void add(const std::string& name) { find_or_add(name); }
@@ -28,6 +32,8 @@ class Members {
   void on_greeting(const std::string& name, const std::string& address, std::uint32_t must_hear);
   // A retired relay counts for as long as it is heard, since it may steer.
   void on_silence(const std::string& name);
+  // Every address at which a relay runs has had time to answer.
+  void on_all_dialled();
   // Since the last call.
   [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
 
@@ -37,8 +43,10 @@ class Members {
   [[nodiscard]] std::size_t size() const { return others_.size() + 1; }
   // With this relay's own.
   [[nodiscard]] std::set<std::string> names() const;
-  // So this relay would not take itself to be alone, even with an empty disk.
-  [[nodiscard]] bool config_names_another() const;
+  // Even with an empty disk, this relay would know from its config whether it is alone.
+  [[nodiscard]] bool config_tells() const { return config_tells_; }
+  // No relay answers at the keyring's addresses from here, but as many relays are known.
+  [[nodiscard]] bool are_seeds_for_outsiders() const { return are_seeds_for_outsiders_; }
 
   // For other relays, which have this relay's own word from its greetings.
   [[nodiscard]] wire::Members news(std::uint32_t own_must_hear) const;
@@ -52,20 +60,33 @@ class Members {
     bool has_spoken = false;  // In this boot.
     bool is_here = false;
 
+    [[nodiscard]] bool was_at(const std::string& host) const {
+      return address == host || seeds.contains(host);
+    }
     bool operator==(const Member&) const = default;
   };
 
   Member* find_or_add(const std::string& name);
   [[nodiscard]] bool is_retired(const std::string& name) const;
-  [[nodiscard]] std::size_t silent_at(const std::string& host) const;
+  [[nodiscard]] std::vector<std::string> unexplained_hosts() const;
+  void add_unmet_relays();
+  [[nodiscard]] bool leads_to_another(const std::string& host) const;
   void count();
 
   const std::string own_name_;
+  const std::string own_address_;
   const std::vector<std::string> retired_;
   const bool is_alone_;
+  const bool keyring_lists_relays_;
+  const wire::Network& network_;
   std::map<std::string, Member> known_;  // The retired too, to know their seeds.
   std::vector<wire::Roster::Seed> seeds_;
+  std::set<std::string> hosts_;                    // Of those seeds.
+  std::set<std::string> own_hosts_{own_address_};  // They have led to this relay in this boot.
   std::map<std::string, std::uint32_t> others_;
+  bool has_dialled_all_ = false;
+  bool config_tells_ = false;
+  bool are_seeds_for_outsiders_ = false;
   bool changed_ = false;
 };
 

@@ -25,9 +25,10 @@ enum class CatchUp : std::uint8_t {
 
 struct OrderOptions {
   CatchUp catch_up = CatchUp::kMembers;
-  std::vector<std::string> retired;  // Relays that are gone for good, by name or as in `relays`.
-  bool lists_operator = false;       // Its keyring does, so its site gives orders.
-  wire::Kept kept;                   // What its disk held at the start.
+  std::vector<std::string> retired;   // Relays that are gone for good, by name or as in `relays`.
+  bool lists_operator = false;        // Its keyring does, so its site gives orders.
+  bool keyring_lists_relays = false;  // In place of `relays`. It lists them all, for outsiders.
+  wire::Kept kept;                    // What its disk held at the start.
   // It must not wait. Relay::on_orders_saved() answers it, or a later one. By default, never.
   std::function<void(const wire::Kept&, std::uint64_t digest)> save = [](auto&&...) {};
   // Proves to the site's relays that an edition is a relay's.

@@ -21,6 +21,16 @@ constexpr Duration kSeedsPeriod = 400ms;
 // Another relay's clock may be slower.
 constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
+bool enter(const std::vector<wire::Kept::Aside>& aside, orders::Book& book) {
+  wire::Book news;
+  for (const wire::Kept::Aside& entry : aside) *news.add_orders() = entry.order();
+  bool changed = !aside.empty() && book.merge(news);
+  for (const wire::Kept::Aside& entry : aside) {
+    if (entry.has_lifted()) changed |= book.lift(entry.order().id());
+  }
+  return changed;
+}
+
 }  // namespace
 
 bool Replica::Peer::is_here(Instant now) const { return now - heard < kPeerSilence; }
@@ -34,6 +44,8 @@ Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh
       started_(now),
       found_by_(now + kTimeToBeFound),
       has_seeds_(!mesh.seeds().empty()),
+      is_upgraded_(options_.kept.has_members() ? options_.kept.members().upgraded()
+                                               : !options_.kept.sites().empty()),
       next_look_at_seeds_(now) {
   const wire::Kept kept = std::exchange(options_.kept, {});
   history_.merge(kept.history());
@@ -57,39 +69,48 @@ void Replica::put_aside(const wire::Order& order, const std::string& key) {
   save();
 }
 
-bool Replica::take_back(orders::Id id, const std::string& key) {
-  const auto is_it = [&](const wire::Kept::Aside& entry) {
-    return orders::id_of(entry.order()) == id && entry.key() == key;
-  };
-  if (std::erase_if(aside_, is_it) == 0) return false;
+bool Replica::take_back(const wire::History::Entry& lift, const std::string& key) {
+  const auto entry = std::ranges::find_if(aside_, [&](const wire::Kept::Aside& one) {
+    return orders::id_of(one.order()) == orders::id_of(lift.order()) && one.key() == key;
+  });
+  if (entry == aside_.end()) return false;
+  if (entry->has_lifted()) return true;
+  *entry->mutable_lifted() = lift.lifted();
   save();
   return true;
 }
 
 void Replica::take_aside(Instant now) {
-  wire::Book admitted;
-  for (const wire::Kept::Aside& entry : std::exchange(aside_, {})) {
-    if (network_.admits(entry.key())) *admitted.add_orders() = entry.order();
+  std::vector<wire::Kept::Aside> admitted = std::exchange(aside_, {});
+  std::erase_if(admitted, [&](const auto& entry) { return !network_.admits(entry.key()); });
+  for (const wire::Kept::Aside& entry : admitted) {
+    if (entry.has_lifted()) record(entry.order(), entry.lifted());
   }
-  book_.merge(admitted) ? on_change(now) : save();
+  enter(admitted, book_) ? on_change(now) : save();
 }
 
 orders::Book Replica::book_with_aside() const {
   orders::Book book = book_;
-  if (aside_.empty()) return book;
-  wire::Book aside;
-  for (const wire::Kept::Aside& entry : aside_) *aside.add_orders() = entry.order();
-  book.merge(aside);
+  enter(aside_, book);
   return book;
 }
 
+// False if the history has that order, as when another relay has brought the lift first.
+bool Replica::record(const wire::Order& order, const wire::Signature& lifted) {
+  const auto is_it = [&](const wire::History::Entry& told) {
+    return orders::id_of(told.order()) == orders::id_of(order);
+  };
+  if (std::ranges::any_of(history_.message().entries(), is_it)) return false;
+  // The operator may know only the id.
+  const wire::Order* known = book_.find(orders::id_of(order));
+  wire::History::Entry entry;
+  *entry.mutable_order() = order.has_given() || known == nullptr ? order : *known;
+  *entry.mutable_lifted() = lifted;
+  return history_.add(entry);
+}
+
 void Replica::lift(Instant now, const wire::History::Entry& entry) {
-  // Another relay's book may have brought the lift first.
-  const auto& entries = history_.message().entries();
-  const bool is_told = std::ranges::any_of(entries, [&](const wire::History::Entry& told) {
-    return orders::id_of(told.order()) == orders::id_of(entry.order());
-  });
-  const bool is_news = !is_told && history_.add(entry);
+  const bool is_news = record(entry.order(), entry.lifted());
   if (book_.lift(entry.order().id())) {
     on_change(now);
   } else if (is_news) {
@@ -137,7 +158,8 @@ wire::OrderMark Replica::mark() const {
   mark.set_digest(book_.digest());
   mark.set_sure(is_sure());
   // One that only trusts must vouch for no relay that asks for more.
-  mark.set_was_sure(certainty_.was_sure() && certainty_.sure() == is_sure());
+  if (is_sure() || certainty_.was_sure())
+    mark.set_was_sure(certainty_.was_sure() && certainty_.sure() == is_sure());
   if (promised_ != kUnbound) mark.set_must_hear(promised_);
   if (gives_orders()) mark.set_members(members_news_.order_news().members().digest());
   mark.set_saved(settled_);
@@ -169,6 +191,7 @@ void Replica::save() {
   *kept.add_sites()->mutable_edition() = edition();
   *kept.mutable_history() = history_.message();
   *kept.mutable_members() = members_.kept();
+  kept.mutable_members()->set_upgraded(is_upgraded_);
   kept.mutable_aside()->Add(aside_.begin(), aside_.end());
   has_file_ |= !book_.empty() || !aside_.empty() || !kept.members().members().empty();
   if (has_file_) options_.save(kept, book_.digest());
@@ -328,11 +351,12 @@ bool Replica::may_yet_be_dialled() const {
 std::uint32_t Replica::must_hear() const {
   if (options_.catch_up >= CatchUp::kAnyone) return kUnbound;
   const bool would_wait = options_.lists_operator || options_.catch_up == CatchUp::kRelays;
-  return members_.size() == 1 || (would_wait && names_another_) ? certainty_.must_hear() : 0;
+  return members_.config_tells() && (would_wait || members_.size() == 1) ? certainty_.must_hear()
+                                                                         : 0;
 }
 
 bool Replica::steers() const {
-  if (!aside_.empty()) return false;
+  if (!std::ranges::all_of(aside_, &wire::Kept::Aside::has_lifted)) return false;
   const bool needs_no_word = certainty_.predates_orders() || options_.catch_up == CatchUp::kAnyone;
   return is_sure() || members_.size() == 1 || (needs_no_word && book_.empty() && !has_trace_);
 }
@@ -362,7 +386,8 @@ Hearing Replica::count_echoes(Instant now) {
     }
     ++hearing.known;
     hearing.unbroken += theirs.was_sure() ? 1 : 0;
-    hearing.vouched |= theirs.was_sure() && theirs.sure();
+    // The earlier release's word is good enough for a relay that has just run that release itself.
+    hearing.vouched |= theirs.sure() && (theirs.has_was_sure() ? theirs.was_sure() : is_upgraded_);
   }
   return hearing;
 }
@@ -384,7 +409,6 @@ void Replica::review(Instant now) {
   trusts_ = trusts_ || options_.catch_up == CatchUp::kAlone ||
             (options_.catch_up == CatchUp::kAnyone && (certainty_.sure() || is_witnessed(now)));
   const bool members_changed = members_.take_change();
-  if (members_changed) names_another_ = members_.config_names_another();
   if (std::exchange(promised_, must_hear()) != must_hear() || members_changed) publish_members();
   if (members_changed || is_sure() != was_sure) publish();
   if (members_changed) save();
@@ -399,6 +423,7 @@ void Replica::maintain(Instant now) {
     next_look_at_seeds_ = now + kSeedsPeriod;
     members_.set_seeds(mesh_.seeds());
   }
+  if (now >= found_by_) members_.on_all_dialled();
   for (const auto& [name, peer] : peers_) {
     if (!peer.is_here(now)) members_.on_silence(name);
   }

@@ -28,8 +28,8 @@ class Replica {
   void lift(Instant now, const wire::History::Entry& entry);
   // Until it is sure, it saves the order and steers nobody. Then it checks the key again.
   void put_aside(const wire::Order& order, const std::string& key);
-  // False unless that order is aside, under that key.
-  bool take_back(orders::Id id, const std::string& key);
+  // The lift goes aside too. False unless its order is aside, under that key.
+  bool take_back(const wire::History::Entry& lift, const std::string& key);
 
   // From another relay.
   void on_hello(Instant now, LinkId link, const wire::Hello& hello);
@@ -58,6 +58,7 @@ class Replica {
   [[nodiscard]] bool knows_the_robots(Instant now) const { return now >= found_by_; }
   [[nodiscard]] const orders::Book& book() const { return book_; }
   [[nodiscard]] const orders::History& history() const { return history_; }
+  [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] orders::Book book_with_aside() const;
   [[nodiscard]] BookVersion version() const { return version_; }
   struct Arrival {
@@ -98,6 +99,7 @@ class Replica {
   Peer* on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
   void take(Instant now, const wire::Edition& edition);
   void take_aside(Instant now);
+  bool record(const wire::Order& order, const wire::Signature& lifted);
   void on_change(Instant now);
   void publish();
   void publish_members();
@@ -119,6 +121,7 @@ class Replica {
   const Instant started_;
   const Instant found_by_;  // Each running node that dials this relay has reached it by then.
   const bool has_seeds_;
+  const bool is_upgraded_;  // Its disk has been this relay's since an earlier release.
   Instant reviewed_;
   Instant next_look_at_seeds_;
 
@@ -131,10 +134,9 @@ class Replica {
   std::map<orders::Id, Arrival> arrivals_;
   bool has_trace_ = false;  // A server has orders whose seal this relay cannot check.
 
-  Members members_{name_, options_};
+  Members members_{name_, mesh_.address(), options_, network_};
   std::map<std::string, Peer> peers_;
   Certainty certainty_{true};
-  bool names_another_ = false;  // As Members::config_names_another().
   std::uint32_t promised_ = 0;  // The last must_hear() that it has published.
   bool has_peers_list_ = false;
 

@@ -179,7 +179,7 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
   } else {
     TRY(orders::check(signature));
     if (change.size() > 2 * orders::kMaxOrderBytes) return fail("the lift is too large");
-    if (parts_.replica.take_back(orders::id_of(request.lift().order()), key)) return {};
+    if (parts_.replica.take_back(request.lift(), key)) return {};
     TRY(check_may_free_robots());
     parts_.replica.lift(now, request.lift());
   }

@@ -9,7 +9,7 @@ from staging import configure, named_site, start_all, watch
 site = named_site(2)
 site.write("hosts", "127.0.1.1 relays.test\n127.0.1.2 relays.test\n")
 for i in range(2):
-    configure(site, i, relays=[f"relays.test:{site.port}"])
+    configure(site, i, relays=[f"relays.test:{site.port}", *site.addresses])
 desk = Desk(site)
 start_all(site)
 server = serve(site)
