@@ -25,7 +25,7 @@ TEST_F(Orders, AreNotConfirmedAloneByARelayThatRemembersAnother) {
   const orders::Findings found = run({.give = hold()});
   EXPECT_FALSE(found.durable());
   EXPECT_THAT(view("a").awaited, ElementsAre("b"));
-  EXPECT_TRUE(lift_the_last().refused);
+  EXPECT_FALSE(lift_the_last().durable());
 
   start("a", {"b"}, CatchUp::kAlone);
   EXPECT_TRUE(run({.give = hold()}).durable());
