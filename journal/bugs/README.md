@@ -489,6 +489,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
 | [A lift missed a robot that had moved, or a site that was renamed](forced-lift-misses-moved-robot.md) | fixed |
+| [A lift was said to be refused, but ended the hold](refused-lift-ends-hold.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
@@ -526,6 +527,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restored relay obeyed a revoked operator](revoked-key-lifts-hold-after-restore.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
+| [A robot that only passed a held area stayed held](passing-robot-is-held-outside-area.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
 | [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
 | [A robot whose program changed directory saved no orders](chdir-loses-robots-orders.md) | fixed |
@@ -576,6 +578,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
 | [An update made a robot do its last node's pick again](update-repeats-joining-pick.md) | fixed |
 | [An update was refused once a pick had moved the robot by a metre](update-refused-after-action-moved.md) | fixed |
+| [An upgrade beside a dead relay stopped the fleet](upgrade-beside-dead-relay-strands-site.md) | fixed |
 | [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
 | [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
@@ -592,6 +595,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Python's `Operator` lost its key when the program changed directory](operator-cannot-hold-after-chdir.md) | fixed |
 | [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
 | [Relays forgot each other until the first order](wait-passes-over-forgotten-relay.md) | fixed |
+| [Relays were counted by their addresses](shared-name-frees-wiped-relay.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
 | [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
