@@ -511,6 +511,25 @@ TEST(FollowingCheck, StampsOfAClockThatIsAheadCountOnlyWhileTheyRise) {
   EXPECT_GT(bench.fastest, 0.49);
 }
 
+TEST(FollowingCheck, AFrozenStampThatIsAheadDoesNotRiseByTheJitterOfItsConversion) {
+  for (const Duration jitter : {Duration(1us), Duration(4ms)}) {
+    Bench bench({});
+    const auto runs_ahead = changing([](Odometry& reading) { reading.stamp += 200h; });
+    bench.spoil = runs_ahead;
+    bench.run(0.5, 2s);
+    ASSERT_FALSE(bench.fault());
+    int readings = 0;
+    bench.spoil = changing(
+        [&](Odometry& reading) { reading.stamp = Instant(200h) + ++readings * 3 % 5 * jitter; });
+    bench.run(0.5, 1200ms);
+    EXPECT_EQ(bench.fault(), Hindrance::BASE_UNWATCHED);
+    EXPECT_GT(bench.fastest, 0.49);
+    bench.spoil = runs_ahead;
+    bench.run(0.5, 2s);
+    EXPECT_FALSE(bench.fault());
+  }
+}
+
 TEST(FollowingCheck, StampsThatAreOverASecondOldNeverEndTheHalt) {
   for (const Duration behind : {Duration(1200ms), Duration(400'000h)}) {
     Bench bench({});
