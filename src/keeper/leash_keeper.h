@@ -142,6 +142,7 @@ static inline int leash_read(struct leash_reader* reader, uint8_t byte) {
 struct leash_axis {
   int64_t speed, target;
   int32_t accel, brake;
+  int32_t rise; /* The rate toward this target: `accel`, or less. */
 };
 
 struct leash_keeper {
@@ -171,6 +172,7 @@ static inline void leash_set_rates(struct leash_axis* axis, struct leash_axis_li
                                    int32_t clock_ppm) {
   axis->accel = (int32_t)((int64_t)limits.accel * (1000000 - clock_ppm) / 1000000);
   axis->brake = (int32_t)((int64_t)limits.brake * (1000000 - clock_ppm) / 1000000);
+  axis->rise = axis->accel;
 }
 
 /* `boot` must differ at each start: draw it at random, or count starts. With limits that are not
@@ -192,10 +194,10 @@ static inline void leash_keeper_start(struct leash_keeper* keeper,
 static inline void leash_ramp(struct leash_axis* axis, int64_t us) {
   const int sign = axis->speed > 0 || (axis->speed == 0 && axis->target > 0) ? 1 : -1;
   const int64_t from = sign * axis->speed, to = sign * axis->target;
-  const int64_t least = from - axis->brake * us, most = from + axis->accel * us;
+  const int64_t least = from - axis->brake * us, most = from + axis->rise * us;
   int64_t speed = to < least ? least : to > most ? most : to;
   if (speed < 0) {
-    const int64_t back = axis->accel * (us - (from + axis->brake - 1) / axis->brake);
+    const int64_t back = axis->rise * (us - (from + axis->brake - 1) / axis->brake);
     speed = to > -back ? to : -back;
   }
   axis->speed = sign * speed;
@@ -224,11 +226,20 @@ static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
   leash_run_until(keeper, clock);
 }
 
-static inline uint8_t leash_ms_to_rise(const struct leash_axis* axis) {
+static inline int64_t leash_us_to_rise(const struct leash_axis* axis) {
   const int sign = axis->target < 0 ? -1 : 1;
   const int64_t from = sign * axis->speed, rise = sign * axis->target - (from > 0 ? from : 0);
-  const int64_t ms = rise > 0 && axis->accel > 0 ? rise / axis->accel / 1000 : 0;
-  return (uint8_t)(ms < 0xFF ? ms : 0xFF);
+  return rise > 0 && axis->accel > 0 ? rise / axis->accel : 0;
+}
+
+/* A turn that reached its target before the speed did would be tighter than any command's. */
+static inline void leash_rise_in_step(struct leash_keeper* keeper) {
+  struct leash_axis* turn = &keeper->angular;
+  const int64_t v = leash_us_to_rise(&keeper->linear), w = leash_us_to_rise(turn);
+  const int64_t ms = (v > w ? v : w) / 1000;
+  /* Only limits that no robot has could take so long, and overflow the product. */
+  turn->rise = w < v && v <= INT32_MAX ? (int32_t)(turn->accel * w / v) : turn->accel;
+  keeper->behind_ms = (uint8_t)(ms < 0xFF ? ms : 0xFF);
 }
 
 static inline void leash_forbid_rise(struct leash_axis* axis) {
@@ -256,8 +267,7 @@ static inline enum leash_verdict leash_take(struct leash_keeper* keeper, int kin
     leash_forbid_rise(&keeper->linear);
     leash_forbid_rise(&keeper->angular);
   }
-  const uint8_t v = leash_ms_to_rise(&keeper->linear), w = leash_ms_to_rise(&keeper->angular);
-  keeper->behind_ms = v > w ? v : w;
+  leash_rise_in_step(keeper);
   return LEASH_TAKEN;
 }
 
