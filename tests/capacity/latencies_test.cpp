@@ -124,6 +124,27 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
   EXPECT_THAT(read_latencies({"absent.csv"}).error().message, HasSubstr("cannot read"));
 }
 
+TEST(Latencies, AreRefusedIfTheTableHasAnotherReading) {
+  for (const auto& [text, words] : std::vector<std::pair<std::string, std::string>>{
+           {"inference_ms,network_latency_ms\n350,3\n", "--column with one of"},
+           {"elapsed_s,infer_ms\n1,350\n", "--column with one of"},
+           {"step,time,timeout_ms\n1,350 ms,5000\n", "--column with one of"},
+           {"latency_ms,count\n25,0\n350,190\n", "\"count\" says that a row is not one call"},
+           {"Percentile;ms\n50;300\n99;900\n", "a row is not one call"},
+           {"330,5 ms\n331,5 ms\n", "If the comma is a decimal mark"},
+           {"gpu,ms\nA100,150\nH100,140\nP100,380\nP40,440\n", ":4: \"P100\" reads like a summary"},
+           {"batch,ms\n1,207\n2,205\n3,208\n", "head it batch_size"}}) {
+    const Result<Measured> calls = measured({text});
+    EXPECT_THAT(calls ? "it was read" : calls.error().message, HasSubstr(words)) << text;
+  }
+}
+
+TEST(Latencies, NameTheColumnsOfNumbersThatTheyDidNotUse) {
+  EXPECT_THAT(measured({"ms,host,n,count\n350,a,190,1\n", "", "ms"}).value().remarks,
+              ElementsAre("Each row was taken as one call, and the column \"ms\" as its time. "
+                          "Not used: \"n\", \"count\"."));
+}
+
 TEST(Latencies, QuotedCommasThatMayBeDecimalAreNotTakenForThousands) {
   for (const char* text : {"id,ms\n1,\"2,627\"\n2,\"199,3\"\n", "id,ms\n1,\"200,627\"\n"}) {
     const Result<std::vector<double>> ms = read({text});

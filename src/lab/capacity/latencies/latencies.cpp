@@ -112,31 +112,63 @@ std::optional<std::string> summary_label(const Cells& row) {
   return std::regex_match(text, kLabel) ? std::optional(std::move(text)) : std::nullopt;
 }
 
-Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
+// `first` is the column's first cell below its heading.
+bool may_hold_times(const std::string& heading, const std::string& first) {
+  if (names_a_latency(heading)) return true;
+  return (unit_in(heading) > 0 || read_cell(first, ',').value_or(Reading{}).unit_ms > 0) &&
+         !boost::icontains(heading, "stamp") &&
+         !has_word(heading, {"start", "started", "begin", "began", "end", "ended", "at"});
+}
+
+// As a histogram or a table of percentiles has.
+bool weighs_rows(const std::string& heading) {
+  return has_word(heading, {"count", "calls", "frequency", "percentile", "quantile"});
+}
+
+// Only a table that has one reading needs no --column.
+Result<std::size_t> choose_column(const Cells& headings, const Cells& first,
                                   const std::string& wanted) {
+  if (const auto weight = std::ranges::find_if(headings, weighs_rows);
+      weight != headings.end() && wanted.empty() && first.size() > 1) {
+    return fail(
+        "the heading \"{:.100}\" says that a row is not one call; write one call a row, or give "
+        "--column if it is",
+        *weight);
+  }
   using Test = std::function<bool(std::size_t)>;
-  const auto headed = [&](auto test) {
-    return [&headings, test](std::size_t at) { return !headings.empty() && test(headings[at]); };
-  };
-  const auto timed = [](const std::string& heading) { return unit_in(heading) > 0; };
   const std::vector<Test> asked{
-      headed([&](const std::string& heading) { return boost::iequals(heading, wanted); }),
+      [&](std::size_t at) { return !headings.empty() && boost::iequals(headings[at], wanted); },
       [&](std::size_t at) { return std::to_string(at + 1) == wanted; }};
-  const std::vector<Test> evident{
-      [](std::size_t) { return true; }, headed(names_a_latency),
-      headed([&](const std::string& heading) {
-        return timed(heading) && !boost::icontains(heading, "stamp") &&
-               !has_word(heading, {"start", "started", "begin", "began", "end", "ended", "at"});
-      })};
+  const std::vector<Test> evident{[&](std::size_t at) {
+    return first.size() == 1 || (!headings.empty() && may_hold_times(headings[at], first[at]));
+  }};
   for (const Test& test : wanted.empty() ? evident : asked) {
     std::vector<std::size_t> found;
-    for (std::size_t at = 0; at < width; ++at) {
+    for (std::size_t at = 0; at < first.size(); ++at) {
       if (test(at)) found.push_back(at);
     }
     if (found.size() == 1) return found.front();
   }
-  if (headings.empty()) return fail("give --column with a number from 1 to {}", width);
-  return fail("give --column with one of: {:.400}", fmt::to_string(fmt::join(headings, ", ")));
+  if (!headings.empty()) {
+    return fail("give --column with one of: {:.400}", fmt::to_string(fmt::join(headings, ", ")));
+  }
+  return fail("give --column with a number from 1 to {}{}", first.size(),
+              first.size() == 2
+                  ? ". If the comma is a decimal mark, put a heading above the numbers instead"
+                  : "");
+}
+
+// Any other column of numbers might have been the times, or have weighed them.
+void name_unused(const Cells& headings, const Cells& first, std::size_t times, std::size_t sizes,
+                 std::vector<std::string>& remarks) {
+  Cells unused;
+  for (std::size_t at = 0; at < headings.size(); ++at) {
+    if (at != times && at != sizes && read_cell(first[at], ',')) unused.push_back(headings[at]);
+  }
+  if (unused.empty()) return;
+  remarks.push_back(fmt::format(
+      R"(Each row was taken as one call, and the column "{:.100}" as its time. Not used: "{:.400}".)",
+      headings[times], fmt::to_string(fmt::join(unused, "\", \""))));
 }
 
 bool names_a_batch_size(const std::string& heading) {
@@ -153,6 +185,14 @@ Result<Measured> scaled_to_one_frame(Calls calls) {
   for (auto& [frames, times] : by_size) {
     std::ranges::sort(times);
     medians[frames] = times[(times.size() - 1) / 2];
+  }
+  const auto is_no_slower = [](const auto& less, const auto& more) {
+    return more.second <= less.second;
+  };
+  if (calls.may_be_numbered && std::ranges::adjacent_find(medians, is_no_slower) != medians.end()) {
+    return fail(
+        "the column of batches counts up, but the times do not rise; head it batch_size if it "
+        "gives each call's frames, or call if it numbers the calls");
   }
   std::vector<double> curve = TRY(curve_through(medians));
   for (std::size_t i = 0; i < calls.ms.size(); ++i) {
@@ -171,7 +211,10 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
   const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
   const std::size_t first_line = sheet.line();
   const std::size_t width = sheet.cells().size();
-  const Result<std::size_t> column = choose_column(headings, width, file.column);
+  bool more = headings.empty() || sheet.next();
+  Cells first = more ? sheet.cells() : Cells{};
+  first.resize(width);
+  const Result<std::size_t> column = choose_column(headings, first, file.column);
   if (!column) return on(first_line, column.error());
   const double headed_ms = headings.empty() ? 0 : unit_in(headings[*column]);
   const double flagged_ms = unit_named(file.unit);
@@ -185,11 +228,11 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
   const auto sizes = std::ranges::find_if(headings, names_a_batch_size);
   Table table(sheet.separator(), std::max(headed_ms, flagged_ms),
               sizes == headings.end() ? "" : *sizes);
-  for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
+  for (; more; more = sheet.next()) {
     const Cells& cells = sheet.cells();
     if (sheet.unclosed()) return fail("{}: a quote opens here and never closes", sheet.line());
     if (cells == headings && !doubtful) {
-      table.end();
+      if (const Result<> ended = table.end(); !ended) return on(table.line(), ended.error());
       continue;
     }
     const auto cell = [&](std::size_t at) { return at < cells.size() ? cells[at] : ""; };
@@ -204,6 +247,7 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
   }
   Result<Calls> calls = table.finish();
   if (!calls) return on(table.line(), calls.error());
+  name_unused(headings, first, *column, sizes - headings.begin(), calls->remarks);
   if (doubtful) {
     calls->remarks.push_back(
         fmt::format("\"{:.40}\" on line {} was taken for a heading.", headings[0], first_line));

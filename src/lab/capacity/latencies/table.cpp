@@ -38,13 +38,31 @@ Result<> Table::add(Row row) {
   return add_call(row);
 }
 
-void Table::end() {
-  for (const Row& held : std::exchange(held_, {})) leave_out(held.line);
+Result<> Table::end() {
+  for (const Row& held : std::exchange(held_, {})) {
+    if (!may_sum_up(held)) {
+      line_ = held.line;
+      return fail(
+          "\"{:.40}\" reads like a summary, but is slower than every call; delete the row, or "
+          "rename it if it is a call",
+          held.label.value_or(""));
+    }
+    leave_out(held.line);
+  }
   subtotal_ = 0;
+  return {};
+}
+
+bool Table::may_sum_up(const Row& row) const {
+  constexpr double kRounding = 1.01;
+  const double ms = read_ms(row.time, separator_, stated_ms_).value_or(0);
+  const double written = read_cell(row.time, separator_).value_or(Reading{}).value;
+  return ms <= kRounding * longest_ || is_sum(ms, subtotal_) || is_sum(ms, total_) ||
+         written == static_cast<double>(calls_.ms.size());
 }
 
 Result<Calls> Table::finish() {
-  end();
+  TRY(end());
   // A sum under a column needs no label.
   constexpr std::size_t kFewestTerms = 3;
   std::vector<double>& ms = calls_.ms;
@@ -58,7 +76,8 @@ Result<Calls> Table::finish() {
     return fail("the mark in \"{}\" may be for thousands or decimals; write numbers like 1234.5",
                 doubtful_->time);
   }
-  if (bad_size_at_ && (!counts_up_ || boost::icontains(sizes_, "size"))) {
+  calls_.may_be_numbered = counts_up_ && !boost::icontains(sizes_, "size");
+  if (bad_size_at_ && !calls_.may_be_numbered) {
     line_ = *bad_size_at_;
     return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
   }
@@ -83,6 +102,8 @@ Result<> Table::add_call(const Row& row) {
   }
   calls_.ms.push_back(ms);
   subtotal_ += ms;
+  total_ += ms;
+  longest_ = std::max(longest_, ms);
   if (!sizes_.empty()) note_size(read_cell(row.frames, ',').value_or(Reading{.value = NAN}).value);
   return separator_ == ',' ? note_commas(row, ms) : note_marks(row, ms);
 }

@@ -14,7 +14,8 @@ namespace leash::capacity {
 
 struct Calls {
   std::vector<double> ms;
-  std::vector<int> frames;  // As many, or else the file does not give them.
+  std::vector<int> frames;       // As many, or else the file does not give them.
+  bool may_be_numbered = false;  // Those may only number the calls.
   std::vector<std::string> remarks;
 };
 
@@ -38,12 +39,15 @@ class Table {
   Result<> add(Row row);
 
   // Another may follow, if files were joined.
-  void end();
+  Result<> end();
 
   Result<Calls> finish();
 
  private:
   Result<> add_call(const Row& row);
+
+  // Whether the calls so far could give that figure.
+  [[nodiscard]] bool may_sum_up(const Row& row) const;
 
   void note_size(double size);
 
@@ -64,6 +68,8 @@ class Table {
   std::vector<Row> held_;
   std::set<std::string> calls_labels_;
   double subtotal_ = 0;
+  double total_ = 0;
+  double longest_ = 0;
   std::size_t left_out_ = 0;
   std::size_t first_left_out_ = 0;
 
