@@ -22,7 +22,7 @@ Result<Exit> audit(const Options& options) {
   const audit::Report report =
       TRY(of_run ? report::conclude(options.dirs) : audit::audit_logs(options.dirs));
   fmt::print("{}", options.json ? report::to_json(report) : report::to_text({report}));
-  return exit_for(report.broken_promises);
+  return exit_for(report.broken_promises, report.crashes.size());
 }
 
 }  // namespace

@@ -20,8 +20,10 @@ enum class Exit : int {
   kFleetFault = 5,
 };
 
-inline Exit exit_for(std::integral auto broken_promises) {
-  return broken_promises == 0 ? Exit::kWell : Exit::kBrokenPromise;
+// A node that crashes is a failure even if every promise held.
+inline Exit exit_for(std::integral auto broken_promises, std::size_t crashes = 0) {
+  if (broken_promises > 0) return Exit::kBrokenPromise;
+  return crashes > 0 ? Exit::kNodeCrashed : Exit::kWell;
 }
 
 // Adds a command with an example in its help. An Error from `action` is printed, and exits with 2.

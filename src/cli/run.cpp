@@ -15,7 +15,6 @@ namespace fs = std::filesystem;
 constexpr const char* kShareDone =
     "This machine's share is done. Give the folders of all machines to `leash audit`.\n";
 
-// A node that crashes is a failure even if every promise held.
 struct Runs {
   std::vector<audit::Report> reports;
   std::vector<std::string> crashes;
@@ -32,8 +31,8 @@ struct Runs {
   [[nodiscard]] Exit print() const {
     fmt::print("{}", reports.empty() ? kShareDone : report::to_text(reports));
     for (const std::string& crash : crashes) fmt::print("Crashed: {}\n", crash);
-    if (std::ranges::any_of(reports, &audit::Report::broken_promises)) return Exit::kBrokenPromise;
-    return crashes.empty() ? Exit::kWell : Exit::kNodeCrashed;
+    return exit_for(std::ranges::count_if(reports, &audit::Report::broken_promises),
+                    crashes.size());
   }
 };
 

@@ -38,7 +38,7 @@ struct SimFlags {
 Result<Exit> conclude(const std::filesystem::path& dir) {
   const audit::Report report = TRY(report::conclude({dir}));
   fmt::print("{}", report::to_text({report}));
-  return exit_for(report.broken_promises);
+  return exit_for(report.broken_promises, report.crashes.size());
 }
 
 Result<Exit> simulate(const SimFlags& flags) {

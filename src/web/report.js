@@ -37,8 +37,8 @@ const when = ({ at_s, until_s }) => `${Number(at_s.toFixed(1))}–${Number(until
 
 function rowsOf(spell) {
   const pace = `${number(spell.metres_per_s_before, 1)} → ${number(spell.metres_per_s_during, 1)}`;
-  const figures = [when(spell), pace, number(spell.metres_lost),
-    number(spell.without_lease_max_ms / 1000, 1)];
+  const figures = [when(spell.faults.length === 1 ? spell.faults[0] : spell), pace,
+    number(spell.metres_lost), number(spell.without_lease_max_ms / 1000, 1)];
   const name = (fault) => nameOf(fault, places.get(fault));
   if (spell.faults.length === 1) return [[name(spell.faults[0]), ...figures]];
   return [[`${spell.faults.length} faults together`, ...figures], ...spell.faults.map((fault) =>
@@ -62,6 +62,10 @@ function showPlots() {
     kind: 'fault', from: fault.at_s, to: fault.until_s, title: nameOf(fault, place),
     label: place < LABELLED_UP_TO && (named ? nameOf(fault, place) : `${place + 1}`),
   }));
+  for (const { kind, target, at_s, until_s } of report.orders) {
+    const title = `${kind} ${target}`;
+    bands.push({ kind: 'fault', from: at_s, to: until_s, title, label: named ? title : kind });
+  }
   if (scenario.warmup_s > 0) {
     bands.unshift(
       { kind: 'warmup', from: 0, to: scenario.warmup_s, title: 'warm-up', label: 'warm-up' });

@@ -6,6 +6,7 @@
 #include "audit/doctor.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
+#include "lab/report/table.h"
 #include "lab/report/twins.h"
 #include "lab/sim/simulate.h"
 
@@ -189,6 +190,50 @@ TEST(FaultCosts, AHarmlessFaultIsNotChargedTheStandOfAnother) {
     EXPECT_LT(both.failovers.at(0).without_lease.max(), 3s);
     EXPECT_GT(both.faults[1 - killed].longest_lapse, 28s);
   }
+}
+
+TEST(FaultCosts, NeitherAHoldNorADeadRobotIsChargedToALaterSpell) {
+  const std::string relay = fault("kill", "relays:steering", "at_s = 12, for_s = 3");
+  for (const std::string& text :
+       {small(relay) + "\norders = {at_s = 10, for_s = 10, verb = 'hold'}",
+        small(fault("kill", "pickers:0", "at_s = 5") + relay)}) {
+    const Report report = run_text(text, Twins::kNone);
+    EXPECT_GT(report.metres, 10);
+    EXPECT_LT(report.spells.back().longest_lapse, 2s) << text;
+    EXPECT_LT(report.faults.back().longest_lapse, 2s) << text;
+    EXPECT_EQ(report.failovers.at(0).robots_stopped, 0) << text;
+  }
+}
+
+TEST(Reports, TellOfOrdersAndOfWhatTheRunLeftUndone) {
+  const std::string text =
+      small(fault("kill", "relays:0", "at_s = 30"), 4) +
+      "\nservers.model_url = 'ws://127.0.0.1:1'\n"
+      "orders = [{at_s = 5, for_s = 1, verb = 'hold'}, {at_s = 8, verb = 'limit', to = 0.3}]";
+  const Report report = run_text(text, Twins::kNone);
+  EXPECT_GT(report.metres, 1);
+  for (const char* words :
+       {"From 5 to 6 s, an operator's hold of all robots", "the model_url of pool",
+        "the kill of relays:0 at 30 s", "the limit of all robots at 8 s"}) {
+    EXPECT_THAT(report::remarks_on(report), testing::Contains(testing::HasSubstr(words)));
+  }
+}
+
+TEST(Reports, RefuseTheTwinsOfAnotherRunAndSayWhenTheSumsAreGone) {
+  const log::rig::ScratchFolder folder;
+  for (const int seconds : {3, 4}) {
+    const auto scenario =
+        or_throw(lab::parse_scenario(small(fault("kill", "pool", "at_s = 5"), seconds)));
+    const auto dir = folder.path() / std::to_string(seconds);
+    or_throw(sim::simulate(scenario, dir));
+    or_throw(report::simulate_twins(scenario, dir, Twins::kAll, 1));
+  }
+  std::filesystem::rename(folder.path() / "3/records/twins.json",
+                          folder.path() / "4/records/twins.json");
+  EXPECT_FALSE(report::conclude({folder.path() / "4"}));
+  std::filesystem::remove(folder.path() / "3/records/sums");
+  EXPECT_THAT(or_throw(report::conclude({folder.path() / "3"})).unchecked,
+              testing::ElementsAre(testing::HasSubstr("records/sums is missing")));
 }
 
 TEST(FaultCosts, AnOutageIsNotChargedToAHarmlessFaultOfSomeRobots) {

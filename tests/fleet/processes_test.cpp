@@ -114,7 +114,13 @@ int status_after_crash_of(const std::string& title) {
   }));
   wait_for_robot(out, "pickers:3");
   kill_child_of(run, title);
-  return run.wait().exit_code;
+  const int status = run.wait().exit_code;
+  Child audit = or_throw(Child::start("leash", "audit", [&]() -> Result<> {
+    execl(LEASH_PROGRAM, "leash", "audit", out.c_str(), nullptr);
+    return fail("cannot start {}", LEASH_PROGRAM);
+  }));
+  EXPECT_EQ(audit.wait().exit_code, status);
+  return status;
 }
 
 TEST(Run, ACrashThatBreaksNoPromiseHasItsOwnStatus) {
@@ -186,6 +192,21 @@ TEST_F(TwoMachines, AreAuditedTogether) {
   expect_kept_and_driving_at_end(report);
   EXPECT_EQ(report.fresh_share_by_second.at(3), 0);
   EXPECT_FALSE(report::conclude({dirs_[0]}));
+}
+
+TEST_F(TwoMachines, FoldersOfTwoRunsAreNotJoined) {
+  const Scenario scenario = or_throw(parse_scenario(
+      "warmup_s = 0\nduration_s = 0.5\nrelays.count = 1\nrobots.count = 2\nservers.count = 1"));
+  for (const char* day : {"monday", "tuesday"}) {
+    for (const int me : {0, 1}) options_[me].dir = dirs_[me] / day;
+    Child second = start_run(scenario, options_[1]);
+    or_throw(run_scenario(scenario, options_[0]));
+    ASSERT_TRUE(second.wait().clean());
+  }
+  EXPECT_TRUE(report::conclude({dirs_[0] / "monday", dirs_[1] / "monday"}));
+  const auto mixed = report::conclude({dirs_[0] / "monday", dirs_[1] / "tuesday"});
+  ASSERT_FALSE(mixed);
+  EXPECT_TRUE(mixed.error().message.ends_with("give the folders of one run"));
 }
 
 // The radio is on one machine and the site's line on the other, and each has nodes of every kind.

@@ -36,7 +36,8 @@ std::int32_t most_excess_urad_s(bool reverses) {
   std::int32_t excess = 0;
   for (std::uint32_t now = 0; now < 300'000'000; now += 1000) {
     if (now % 400'000 == 0) {
-      const auto speed = static_cast<std::int32_t>(800'000 - dice() % (reverses ? 11 : 6) * 160'000);
+      const auto speed =
+          static_cast<std::int32_t>(800'000 - dice() % (reverses ? 11 : 6) * 160'000);
       wanted = {speed, speed / 4 * (static_cast<std::int32_t>(dice() % 5) - 2)};
     }
     if (now % 20'000 == 0) {

@@ -215,6 +215,15 @@ class Pages(unittest.TestCase):
         self.assertEqual(self.js('return byId("faults").scrollHeight'),
                          self.js('return byId("faults").clientHeight'))
 
+    def test_a_report_marks_orders_and_gives_a_lasting_fault_its_own_end(self) -> None:
+        more = (KILL_SERVERS.format(at=12, which=0) + KILL_SERVERS.format(at=20, which=1) +
+                '[[orders]]\nat_s = 2\nfor_s = 6\nverb = "hold"\n')
+        subprocess.run([LEASH, 'sim', *self.scenario(24, more)], check=True,
+                       stdout=subprocess.DEVNULL)
+        self.browser.get((self.scratch / 'out/report.html').as_uri())
+        self.assertIn('hold all robots', self.text('metres'))
+        self.assertIn('12–25', self.text('faults'))
+
     def fault_rows(self, faults: list[tuple[str, str, int, int]], *flags: str) -> list[list[str]]:
         """Of the report on a fleet that drives about 5.7 m/s. A fault is its kind, target, start
         and length."""

@@ -67,7 +67,7 @@ struct SpellMark {
   std::optional<double> pace_before;
   std::optional<double> pace_during;
   std::optional<double> metres_lost;  // Against a twin with none of its faults.
-  Duration longest_lapse{};           // Whole, of any robot that one of its faults can touch.
+  Duration longest_lapse{};           // Whole. Not one that fits an order, or another spell.
 };
 
 // One fault of relays, as their robots felt it.
@@ -112,6 +112,7 @@ struct Report {
   double jolts_per_m = 0;
   double unleased_share = 0;
   double fresh_share = 0;
+  double planned_time_share = 0;  // It also counts the time of robots that gave no ticks.
   double wait_p99_s = 0;
   double wait_max_s = 0;
   double pool_busy = 0;
@@ -130,6 +131,7 @@ struct Report {
   std::vector<double> pool_busy_by_second;
 
   std::vector<FaultMark> faults;
+  std::vector<FaultMark> orders;
   std::vector<SpellMark> spells;
   std::vector<Failover> failovers;
   Budget budget;

@@ -79,6 +79,12 @@ Result<Run> Run::open(const std::vector<fs::path>& dirs) {
     }
     run.add_host(host);
   }
+  for (const fs::path& dir : dirs) {
+    if (records::read_id(dir) != records::read_id(dirs.front())) {
+      return fail("{} and {} are from two runs of the scenario: give the folders of one run",
+                  dirs.front().string(), dir.string());
+    }
+  }
   for (const lab::Node& node : run.scenario_.nodes) {
     if (run.histories_.contains(node.name) || node.start_at + 1s > run.scenario_.end()) continue;
     return fail("nothing says that {} ever started: give the folder of every machine of the run",
@@ -110,6 +116,8 @@ void Run::add_host(const records::HostRecords& host) {
   hold_ups_.push_back(spans_of(host.hold_ups, kLeastHoldUp));
   stalls_.push_back(spans_of(host.hold_ups, kLeastStall));
 }
+
+bool Run::was_simulated() const { return records::read_id(dirs_.front()) == records::kSimulated; }
 
 std::vector<fs::path> Run::log_folders(std::string_view robot) const {
   std::vector<fs::path> folders;

@@ -42,6 +42,7 @@ class Run {
 
   [[nodiscard]] const lab::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const records::Reader& reader() const { return reader_; }
+  [[nodiscard]] bool was_simulated() const;
   [[nodiscard]] Span measured() const { return {scenario_.warmup, scenario_.end()}; }
   [[nodiscard]] std::vector<std::filesystem::path> log_folders(std::string_view robot) const;
   [[nodiscard]] const NodeHistory& history(const std::string& node) const;

@@ -30,8 +30,8 @@ constexpr Duration kSteadyShare = 30s;
 // A handful of robots must run for longer to end enough trips.
 constexpr double kLeastRobotSeconds = 1000;
 
-// Whether one minute of the scenario is like another: no fault, late start, compiling, reload or
-// dwelling.
+// Whether one minute of the scenario is like another: no fault, order, late start, compiling,
+// reload or dwelling.
 bool is_steady(const lab::Scenario& fleet) {
   const auto dwells = [](const lab::RobotGroup& group) { return group.dwell_s.high > 0; };
   const auto starts_late = [](const lab::Node& node) { return node.start_at > 0s; };
@@ -43,12 +43,12 @@ bool is_steady(const lab::Scenario& fleet) {
   };
   return std::ranges::all_of(fleet.timeline, is_a_distance) &&
          std::ranges::none_of(fleet.servers, changes) && fleet.ambushes.empty() &&
-         std::ranges::none_of(fleet.robots, dwells) &&
+         fleet.orders.empty() && std::ranges::none_of(fleet.robots, dwells) &&
          std::ranges::none_of(fleet.nodes, starts_late);
 }
 
 std::int64_t server_count(const lab::Scenario& fleet) {
-  return std::ssize(fleet.nodes) - fleet.relays.nodes.end;
+  return std::ranges::count(fleet.nodes, wire::Role::kServer, &lab::Node::role);
 }
 
 // Enough to work on every frame for as long as its answer could be used.
@@ -123,7 +123,7 @@ class Prober {
           "no robot wants to move in the measured time; see start_at_s, dwell_s and warmup_s");
     }
     broken_promises_ += report->broken_promises;
-    return Outcome{size, report->fresh_share,
+    return Outcome{size, report->planned_time_share,
                    report->metres / to_seconds(variant.duration) / shape.scale};
   }
 
@@ -214,6 +214,12 @@ Result<RoundTrips> by_group(const RoundTrips& given, const lab::Scenario& fleet)
 std::vector<std::string> remarks_on(const Answer& answer) {
   const Question& question = answer.question;
   std::vector<std::string> remarks = question.remarks;
+  for (const std::string& version : unserved_pins(question.fleet)) {
+    remarks.push_back(fmt::format(
+        "No server has {}, so the robots that are pinned to it get no plan; give some servers that "
+        "model_version.",
+        version));
+  }
   if (own_expiries(question.fleet).size() > 1) {
     remarks.emplace_back(
         "Each answer gives every group the same expiry; for their mix, use leash sim.");
@@ -251,7 +257,38 @@ std::vector<std::string> remarks_on(const Answer& answer) {
   return remarks;
 }
 
+// Each says how long a call of one frame takes. The quicker could only flatter the pool.
+void reconcile_curve_and_latencies(Question& question) {
+  constexpr double kAgrees = 1.05;
+  std::vector<double>& curve = question.batching.curve_ms;
+  std::vector<double>& latencies = question.latencies_ms;
+  if (curve.empty() || latencies.empty()) return;
+  const double measured = audit::quantile(latencies, 0.5);
+  const double factor = std::max(curve.front() / measured, measured / curve.front());
+  if (factor <= kAgrees) return;
+  question.remarks.push_back(fmt::format(
+      "One frame takes {:g} ms by the curve, and {:g} ms by the latencies. The quicker was scaled "
+      "to the slower.",
+      curve.front(), measured));
+  for (double& ms : curve.front() < measured ? curve : latencies) ms *= factor;
+}
+
 }  // namespace
+
+std::set<std::string> unserved_pins(const lab::Scenario& fleet) {
+  std::set<std::string_view> served;
+  for (const lab::ServerGroup& group : fleet.servers) {
+    if (group.nodes.size() > 0) served.insert({group.model_version, group.flaws.reloaded_version});
+  }
+  served.erase("");
+  std::set<std::string> pins;
+  for (const lab::RobotGroup& group : fleet.robots) {
+    if (group.nodes.size() == 0 || group.model_version.empty()) continue;
+    if (served.contains(group.model_version) || served.contains(group.fallback_version)) continue;
+    pins.insert(group.model_version);
+  }
+  return pins;
+}
 
 Result<RoundTrips> parse_round_trips(const std::vector<std::string>& items) {
   static const std::regex kItem(R"( *(([^= ]+) *=)? *(\d{1,4}(\.\d*)?) *(ms)? *)");
@@ -306,6 +343,7 @@ Result<Answer> answer(Question question, int jobs) {
     round_trips = TRY(by_group(round_trips, question.fleet));
     question.fleet = TRY(with_round_trips(question.fleet, round_trips));
   }
+  reconcile_curve_and_latencies(question);
   question.fleet = TRY(with_batching(question.fleet, question.batching));
   if (!question.latencies_ms.empty()) {
     question.fleet = TRY(with_latencies(question.fleet, condensed(question.latencies_ms)));

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,8 @@ struct Answer {
 };
 
 std::int64_t cell_count(const lab::Scenario& fleet);
+// The versions that robots are pinned to, where no server has that version or their fallback.
+std::set<std::string> unserved_pins(const lab::Scenario& fleet);
 
 // For expiries of 500 ms, 1,500 ms and the fleet's own. It forks, so call it before starting
 // threads.

@@ -91,6 +91,10 @@ double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
     if (fault.from.size() == fleet.nodes.size()) continue;
     worst = std::max(worst, part_in(fleet, shape, fault.from).misplaced);
   }
+  for (const lab::Order& order : fleet.orders) {
+    if (order.target.size() == fleet.robot_count()) continue;
+    worst = std::max(worst, part_in(fleet, shape, order.target).misplaced);
+  }
   return worst;
 }
 

@@ -45,7 +45,8 @@ void set_counts(toml::table& root, std::string_view key, const std::vector<std::
 
 bool strikes_medium(const toml::table& fault) {
   const auto kind = std::ranges::find(lab::kFaultNames, fault["kind"].value_or(std::string_view()));
-  return lab::strikes_medium(static_cast<lab::FaultKind>(kind - lab::kFaultNames.begin()));
+  return kind != lab::kFaultNames.end() &&
+         lab::strikes_medium(static_cast<lab::FaultKind>(kind - lab::kFaultNames.begin()));
 }
 
 // False if it comes to no node.
@@ -103,15 +104,16 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
     radio.insert_or_assign("crowded_cells",
                            std::lround(variant.cells * fleet.radios[i].crowded_cells));
   }
-  if (root.contains("faults")) {
+  for (const std::string_view events : {"faults", "orders"}) {
+    if (!root.contains(events)) continue;
     toml::array kept;
-    for (toml::table* fault : tables_in(root, "faults")) {
-      if (strikes_medium(*fault) ||
-          (retarget(*fault, "target", fleet, shape) && retarget(*fault, "from", fleet, shape))) {
-        kept.push_back(*fault);
+    for (toml::table* event : tables_in(root, events)) {
+      if (strikes_medium(*event) ||
+          (retarget(*event, "target", fleet, shape) && retarget(*event, "from", fleet, shape))) {
+        kept.push_back(*event);
       }
     }
-    root.insert_or_assign("faults", std::move(kept));
+    root.insert_or_assign(events, std::move(kept));
   }
   return read_back(root);
 }

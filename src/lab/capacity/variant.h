@@ -37,7 +37,7 @@ std::string target_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeR
 
 struct Variant {
   Duration expiry{};
-  Shape shape;  // A fault strikes the same share of its group as before.
+  Shape shape;  // A fault or order strikes the same share of its group as before.
   Duration warmup{};
   Duration duration{};
   double cells = 1;  // Times each radio's own.

@@ -43,9 +43,12 @@ std::string servers_in(const Outcome& outcome) {
   return fmt::format("{} server{}", outcome.servers, outcome.servers == 1 ? "" : "s");
 }
 
-std::string verdict_on(const AtExpiry& at, double wanted) {
+std::string verdict_on(const AtExpiry& at, double wanted, const lab::Scenario& fleet) {
   const std::string share = fmt::format("{:g}%", 100 * wanted);
   const std::string most = percent(at.most_share);
+  if (at.fewest.servers == 0 && !unserved_pins(fleet).empty()) {
+    return fmt::format("  No pool of these servers gives {}. The most is {}.\n", share, most);
+  }
   if (at.fewest.servers == 0) {
     return fmt::format(
         "  No pool gives {}. The most is {}: hardly any plan reaches a robot in time.\n"
@@ -106,7 +109,7 @@ std::string to_text(const Answer& answer) {
       text += fmt::format("{:>9}{:>14}{:>19.{}f}{:>22.3f}\n", row.servers, percent(row.fresh_share),
                           km_an_hour, km_an_hour < 10 ? 2 : 0, metres_per_server_s(fleet, row));
     }
-    text += verdict_on(at, wanted);
+    text += verdict_on(at, wanted, fleet);
     if (const std::optional<Outcome>& cells = at.fewest_cells) {
       text += fmt::format(
           "  With enough servers, {} needs about {} radio cell{}, and the scenario has {}.\n",

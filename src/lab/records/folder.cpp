@@ -86,6 +86,16 @@ Result<> create_folder(const fs::path& dir, std::string_view scenario_toml) try 
   return io::cannot("prepare", dir, error.code());
 }
 
+Result<> write_id(const fs::path& dir, std::string_view id) {
+  return write_text(records_folder(dir) / "id", id);
+}
+
+std::string read_id(const fs::path& dir) {
+  std::string id;
+  std::ifstream(records_folder(dir) / "id") >> id;
+  return id;
+}
+
 Result<> seal_folder(const fs::path& dir) try {
   TRY(write_sums(dir));
   std::ostringstream seal;
@@ -121,6 +131,8 @@ Result<std::vector<fs::path>> sealed_files(const fs::path& dir) try {
 } catch (const fs::filesystem_error& error) {
   return io::cannot("read", dir, error.code());
 }
+
+std::optional<std::uint32_t> checksum_of(const fs::path& dir) { return sum_of(sums_file(dir)); }
 
 fs::path records_folder(const fs::path& dir) { return dir / "records"; }
 

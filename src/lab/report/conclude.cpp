@@ -42,6 +42,12 @@ std::string to_html(const audit::Report& report) {
 Result<audit::Report> conclude(const std::vector<std::filesystem::path>& dirs) {
   audit::Report report = TRY(audit::audit_run(dirs));
   TRY(read_twins(dirs.front(), report));
+  for (const std::filesystem::path& dir : dirs) {
+    if (records::checksum_of(dir)) continue;
+    report.unchecked.push_back(fmt::format(
+        "that the scenario and logs are as the run left them, since {}/records/sums is missing",
+        dir.string()));
+  }
   TRY(records::write_text(dirs.front() / "report.json", to_json(report)));
   TRY(records::write_text(dirs.front() / "report.html", to_html(report)));
   return report;

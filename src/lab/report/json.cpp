@@ -49,6 +49,7 @@ void add_figures(const audit::Report& report, Json& json) {
   json["jolts_per_m"] = report.jolts_per_m;
   json["unleased_share"] = report.unleased_share;
   json["fresh_share"] = report.fresh_share;
+  json["planned_time_share"] = report.planned_time_share;
   json["wait_p99_s"] = report.wait_p99_s;
   json["wait_max_s"] = report.wait_max_s;
   json["pool_busy"] = report.pool_busy;
@@ -161,6 +162,10 @@ void add_details(const audit::Report& report, Json& json) {
          {"metres_lost", or_null(fault.metres_lost)},
          {"without_lease_max_ms", to_ms(fault.longest_lapse)},
          {"overlaps", fault.overlaps}});
+  }
+  json["orders"] = Json::array();
+  for (const audit::FaultMark& order : report.orders) {
+    json["orders"].emplace_back(of(order))["without_lease_max_ms"] = to_ms(order.longest_lapse);
   }
   json["spells"] = Json::array();
   for (const audit::SpellMark& spell : report.spells) {

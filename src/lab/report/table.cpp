@@ -60,7 +60,7 @@ void add_work(const audit::Report& report, std::vector<Line>& lines) {
   lines.push_back(
       {"for each second of a server", fmt::format("{:.3f} m", report.metres_per_server_s)});
   lines.push_back({"trips an hour", whole(report.trips_per_hour)});
-  lines.push_back({"time with a plan, when wanting to move", percent(report.fresh_share)});
+  lines.push_back({"time with a plan, when wanting to move", percent(report.planned_time_share)});
   lines.push_back(
       {"stops for want of a plan, per 100 m", fmt::format("{:.1f}", report.stops_per_100m)});
   lines.push_back({"jolts of the brake, per metre", fmt::format("{:.2f}", report.jolts_per_m)});
@@ -198,6 +198,13 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
   }
   add_some(report.crashes, remarks);
   add_media(report, remarks);
+  std::vector<std::string> orders;
+  orders.reserve(report.orders.size());
+  for (const audit::FaultMark& order : report.orders) {
+    orders.push_back(fmt::format("From {:g} to {:g} s, an operator's {}", to_seconds(order.at),
+                                 to_seconds(order.until), name_of(order)));
+  }
+  add_some(orders, remarks);
   std::vector<std::string> spells;
   for (const std::size_t place : worst_spells_first(report))
     spells.push_back(sentence_on(report, report.spells[place]));

@@ -118,7 +118,7 @@ Result<> simulate_twins(const lab::Scenario& scenario, const fs::path& dir, Twin
     std::vector<std::jthread> workers(at_once);
     for (std::jthread& worker : workers) worker = std::jthread(work);
   }
-  nlohmann::json json;
+  nlohmann::json json{{"run", records::checksum_of(dir).value_or(0)}};
   for (std::size_t i = 0; i < twins.size(); ++i) json[name_of(twins[i])] = TRY(metres[i]);
   return records::write_text(twins_file(dir), json.dump(2) + '\n');
 }
@@ -129,6 +129,11 @@ Result<> read_twins(const fs::path& dir, audit::Report& report) {
   const auto json = nlohmann::json::parse(file, nullptr, false);
   if (!json.is_object() || !std::ranges::all_of(json, &nlohmann::json::is_number)) {
     return fail("{} is damaged: copy the folder again, or delete that file",
+                twins_file(dir).string());
+  }
+  // An earlier release's twins name no run.
+  if (const auto run = records::checksum_of(dir); run && json.value("run", *run) != *run) {
+    return fail("{} is of another run: copy the folder again, or delete that file",
                 twins_file(dir).string());
   }
   const auto lost = [&](Without without) -> std::optional<double> {

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "base/try.h"
+#include "host/entropy.h"
 #include "io/net/secure_network.h"
 
 namespace leash::lab {
@@ -58,6 +59,7 @@ struct Greeting {
   std::uint64_t machine = 0;
   Instant called;                        // On the caller's clock.
   Duration starts_in = Duration::max();  // Until all have called.
+  std::uint64_t run_id = 0;
 };
 
 class StartBarrier final : public wire::Node {
@@ -74,7 +76,7 @@ class StartBarrier final : public wire::Node {
     if (me != 0) to_first_ = network.dial(io::to_string(placement.machines[0]));
   }
 
-  [[nodiscard]] const Result<RunClock>& outcome() const { return outcome_; }
+  [[nodiscard]] const Result<Start>& outcome() const { return outcome_; }
 
   void on_link_up(Instant /*now*/, LinkId /*link*/, const wire::Identity& /*peer*/) override {}
   void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
@@ -82,7 +84,7 @@ class StartBarrier final : public wire::Node {
 
   void on_timer(Instant now) override {
     next_call_ = now + kCallPeriod;
-    if (now >= start_) return end(RunClock{start_});
+    if (now >= start_) return end(Start{{start_}, run_id_});
     if (now >= give_up_at_ && start_ == kNever) return end(nobody_came());
     if (me_ != 0) return send(to_first_, {placement_.digest, me_, now});
     if (absent_.empty() && start_ == kNever) start_ = now + kCountdown;
@@ -94,7 +96,7 @@ class StartBarrier final : public wire::Node {
     std::memcpy(&greeting, datagram.data(), sizeof greeting);
     if (me_ == 0) {
       send(link, {placement_.digest, 0, greeting.called,
-                  start_ == kNever ? Duration::max() : start_ - now});
+                  start_ == kNever ? Duration::max() : start_ - now, run_id_});
     }
     if (greeting.digest != placement_.digest) {
       // The first machine waits on, for the other to be started afresh.
@@ -106,6 +108,7 @@ class StartBarrier final : public wire::Node {
     absent_.erase(greeting.machine);
     if (me_ != 0 && greeting.starts_in != Duration::max() &&
         now - greeting.called < best_round_trip_) {
+      run_id_ = greeting.run_id;
       best_round_trip_ = now - greeting.called;
       start_ = now - best_round_trip_ / 2 + greeting.starts_in;
     }
@@ -123,7 +126,7 @@ class StartBarrier final : public wire::Node {
                 fmt::join(absent_, ", "));
   }
 
-  void end(Result<RunClock> outcome) {
+  void end(Result<Start> outcome) {
     outcome_ = std::move(outcome);
     next_call_ = start_ = kNever;
     loop_.stop();
@@ -138,8 +141,9 @@ class StartBarrier final : public wire::Node {
   LinkId to_first_{};
   Instant next_call_;
   Instant start_ = kNever;
+  std::uint64_t run_id_ = host::entropy();
   Duration best_round_trip_ = Duration::max();
-  Result<RunClock> outcome_;
+  Result<Start> outcome_;
 };
 
 io::Credentials credentials_for(std::size_t machine, const io::Keyring& keyring) {
@@ -199,8 +203,8 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
   return check_ports(scenario, placement).map([&] { return std::move(placement); });
 }
 
-Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
-                                const io::Keyring& keyring) {
+Result<Start> agree_on_start(const Placement& placement, std::size_t me,
+                             const io::Keyring& keyring) {
   const int udp = TRY(io::bind_udp(placement.machines[me]));
   fmt::print(stderr, "Machine {} waits until all {} are ready.\n", me, placement.machines.size());
   io::Loop loop;

@@ -31,9 +31,14 @@ struct Placement {
 Result<Placement> place(const Scenario& scenario, const std::vector<std::string>& machines,
                         const std::vector<std::string>& rules);
 
+struct Start {
+  RunClock clock;
+  std::uint64_t run_id = 0;  // The first machine draws it.
+};
+
 // Blocks until every machine has called the first over a secure link, and the run starts. The
 // clocks that they get differ by at most half of a round trip.
-Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
-                                const io::Keyring& keyring);
+Result<Start> agree_on_start(const Placement& placement, std::size_t me,
+                             const io::Keyring& keyring);
 
 }  // namespace leash::lab

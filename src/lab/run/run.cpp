@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/try.h"
+#include "host/entropy.h"
 #include "keys/key_files.h"
 #include "lab/records/folder.h"
 #include "lab/run/crowd.h"
@@ -181,8 +182,10 @@ class RunSetup {
     TRY(share_new_memory());
     TRY(records::create_folder(site_.disks, scenario_.text));
     TRY(records::create_folder(site_.dir, scenario_.text));
-    site_.clock = placement_ ? TRY(agree_on_start(*placement_, share_.me, site_.keyring))
-                             : RunClock{io::system_clock().now()};
+    const Start start = placement_ ? TRY(agree_on_start(*placement_, share_.me, site_.keyring))
+                                   : Start{{io::system_clock().now()}, host::entropy()};
+    TRY(records::write_id(site_.dir, std::to_string(start.run_id)));
+    site_.clock = start.clock;
     site_.checkpoint->clock = site_.clock;
     site_.checkpoint->digest = digest_;
     return {};

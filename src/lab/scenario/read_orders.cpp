@@ -30,11 +30,15 @@ Order read_order(config::Table& table, const Scenario& scenario) {
   order.verb = table.choice("verb", kHold, {{"hold", kHold}, {"limit", kLimit}, {"model", kModel}});
   if (table.has("for_s")) order.lasts = table.duration("for_s", {}, kRunSeconds);
   order.target = read_robots_ordered(table, scenario);
+  order.target_name = table.text("target", "all robots");
   if (table.has("percent")) order.percent = table.number("percent", 100, {0.01, 100});
   order.area = table.numbers("area", {-1e5, 1e5});
   if (table.has("area") && (order.area.size() < 6 || order.area.size() % 2 != 0)) {
     table.refuse("area", "must be the x and y of three or more corners");
   }
+  if (order.percent)
+    order.target_name = fmt::format("{:g}% of {}", *order.percent, order.target_name);
+  if (!order.area.empty()) order.target_name += " in an area";
   if (order.verb == kLimit) {
     table.require("to", "0.3");
     order.to_um_s =

@@ -173,6 +173,59 @@ TEST_F(Capacity, RefusesBadInputInWords) {
   }
 }
 
+const std::string kFewRobots = R"(
+    warmup_s = 2
+    duration_s = 6
+    relays.count = 1
+    robots = {count = 4, frame_kb = 1, trip_m = [200, 200]}
+    servers = {count = 8, median_ms = 80}
+)";
+
+TEST_F(Capacity, TakesAnOrderForNoServerAndGivesItToTheSameShareOfASample) {
+  const json got = answer(file("fleet.toml", R"(
+    warmup_s = 4
+    duration_s = 3
+    relays.count = 1
+    robots = {count = 160, frame_kb = 1}
+    servers = {count = 200, median_ms = 80}
+    orders = {at_s = 0, verb = "hold", target = "pickers:40-119"})"));
+  const json& pool = got["expiries"][0]["pools"][0];
+  EXPECT_EQ(pool["servers"], 200);
+  EXPECT_NEAR(pool["fresh_share"], 0.5, 0.05);
+}
+
+TEST_F(Capacity, CountsTheTimeOfRobotsThatAreFrozen) {
+  const std::string fleet = file(
+      "fleet.toml", kFewRobots + "faults = {at_s = 1, kind = 'pause', target = 'pickers:0-1'}");
+  EXPECT_NEAR(answer(fleet)["expiries"][0]["most_fresh_share"], 0.5, 0.02);
+  EXPECT_THAT(run(fmt::format("sim {} --out {}", fleet, (folder / "out").string())),
+              testing::ContainsRegex("when wanting to move +(49|50)"));
+}
+
+TEST_F(Capacity, GoesByTheSlowerOfACurveAndLatenciesThatDisagree) {
+  const auto asked = [&](int curve_ms, int latency_ms) {
+    return answer(fmt::format("{} --servers 2 --curve 1={},2={} --latencies {}",
+                              file("fleet.toml", kFewRobots), curve_ms, 2 * curve_ms,
+                              file("calls.csv", fmt::format("{} ms", latency_ms))));
+  };
+  const json agreed = asked(300, 300);
+  EXPECT_GT(agreed["expiries"][0]["pools"][0]["metres"], 0);
+  for (const json& got : {asked(300, 75), asked(75, 300)}) {
+    EXPECT_EQ(got["curve_ms"], agreed["curve_ms"]);
+    EXPECT_EQ(got["expiries"], agreed["expiries"]);
+    EXPECT_THAT(got["remarks"].dump(), HasSubstr("the slower"));
+  }
+}
+
+TEST_F(Capacity, NamesAPinThatNoServerHasAndBlamesNoSpeed) {
+  EXPECT_THAT(run("capacity " + file("fleet.toml", R"(
+    warmup_s = 1
+    duration_s = 3
+    robots = {count = 2, model_version = "nav-1"}
+    servers = {count = 2, median_ms = 80})")),
+              AllOf(HasSubstr("No server has nav-1"), Not(HasSubstr("a faster model"))));
+}
+
 TEST_F(Capacity, LeavesNoFilesBehindWhenKilled) {
   const fs::path scratch = folder / "scratch";
   fs::create_directory(scratch);

@@ -54,48 +54,48 @@ FaultCosts::FaultCosts(const lab::Scenario& scenario)
     charge.mark.robots = charge.robots.size();
     charges_.push_back(std::move(charge));
   }
+  for (const lab::Order& order : scenario.orders) {
+    const FaultMark mark = mark_of(order, scenario);
+    const bool stops_robots = order.verb != lab::Order::Verb::kLimit;
+    if (mark.at >= scenario.end()) continue;
+    charges_.push_back({.mark = mark, .robots = stops_robots ? order.target : lab::NodeRange{}});
+  }
 }
 
 void FaultCosts::add(lab::NodeIndex robot, const Progress& progress, const PoolUse& use) {
   for (std::size_t i = 0; i < seconds_.size(); ++i) seconds_[i] += progress.seconds[i];
-  add_to_spells(robot, progress.lapses);
-  const std::vector<Lapse> lapses = charge_lapses(robot, progress.lapses);
+  std::vector<Lapse> lapses;  // That no order, and no fault of the robot itself, accounts for.
+  for (const Lapse& lapse : progress.lapses) {
+    const Charge* cause = charge(robot, lapse.span);
+    add_to_spells(robot, lapse.span, cause);
+    if (!cause || cause->relays ||
+        (cause->fault && cause->robots.size() == scenario_.robot_count())) {
+      lapses.push_back(lapse);
+    }
+  }
   for (Charge& charge : charges_) {
     if (charge.relays && charge.robots.contains(robot)) add_failover(charge, progress, lapses, use);
   }
 }
 
-std::vector<Lapse> FaultCosts::charge_lapses(lab::NodeIndex robot,
-                                             const std::vector<Lapse>& lapses) {
-  std::vector<Lapse> others;
+const FaultCosts::Charge* FaultCosts::charge(lab::NodeIndex robot, Span lapse) {
   std::vector<Charge*> suspects;
-  for (const Lapse& lapse : lapses) {
-    suspects.clear();
-    for (Charge& charge : charges_) {
-      if (charge.mark.at > lapse.span.to) break;
-      if (lapse.span.from <= charge.mark.until + kAftermath && charge.robots.contains(robot)) {
-        suspects.push_back(&charge);
-      }
-    }
-    const auto misfit_of = [&](const Charge* charge) { return misfit(charge->mark, lapse.span); };
-    std::ranges::sort(suspects, {}, misfit_of);
-    // The best fit takes the lapse from its own start on, and leaves what came before to the rest.
-    Span left = lapse.span;
-    for (auto suspect = suspects.begin(); suspect != suspects.end(); ++suspect) {
-      FaultMark& mark = (*suspect)->mark;
-      if (mark.at > left.to) continue;
-      mark.longest_lapse = std::max(mark.longest_lapse, left.to - std::max(left.from, mark.at));
-      const bool tied =
-          suspect + 1 != suspects.end() && misfit_of(suspect[1]) == misfit_of(*suspect);
-      if (!tied) left.to = mark.at;
-    }
-    const Charge* best = suspects.empty() ? nullptr : suspects.front();
-    if (!best || best->relays || best->robots.size() == scenario_.robot_count() ||
-        misfit_of(best).first >= kAftermath) {
-      others.push_back(lapse);
-    }
+  for (Charge& charge : charges_) {
+    const Span in_effect{charge.mark.at, charge.mark.until + kAftermath};
+    if (in_effect.touches(lapse) && charge.robots.contains(robot)) suspects.push_back(&charge);
   }
-  return others;
+  const auto misfit_of = [&](const Charge* charge) { return misfit(charge->mark, lapse); };
+  std::ranges::sort(suspects, {}, misfit_of);
+  // The best fit takes the lapse from its own start on, and leaves what came before to the rest.
+  Span left = lapse;
+  for (auto suspect = suspects.begin(); suspect != suspects.end(); ++suspect) {
+    FaultMark& mark = (*suspect)->mark;
+    if (mark.at > left.to) continue;
+    mark.longest_lapse = std::max(mark.longest_lapse, left.to - std::max(left.from, mark.at));
+    const bool tied = suspect + 1 != suspects.end() && misfit_of(suspect[1]) == misfit_of(*suspect);
+    if (!tied) left.to = mark.at;
+  }
+  return !suspects.empty() && misfit_of(suspects[0]).first < kAftermath ? suspects[0] : nullptr;
 }
 
 void FaultCosts::add_failover(Charge& charge, const Progress& progress,
@@ -117,16 +117,17 @@ void FaultCosts::add_failover(Charge& charge, const Progress& progress,
   charge.failover.before.add(before.within({0us, at}).length());
 }
 
-void FaultCosts::add_to_spells(lab::NodeIndex robot, const std::vector<Lapse>& lapses) {
-  const auto touches = [&](const Charge& charge) { return charge.robots.contains(robot); };
+void FaultCosts::add_to_spells(lab::NodeIndex robot, Span lapse, const Charge* cause) {
+  const auto may_cause = [&](const Charge& charge) {
+    return cause ? &charge == cause : charge.robots.contains(robot);
+  };
   for (auto spell = spells_.begin(); spell != spells_.end(); ++spell) {
-    if (std::ranges::none_of(std::span(charges_).subspan(spell->first, spell->end - spell->first),
-                             touches))
-      continue;
     const Duration next = spell + 1 == spells_.end() ? scenario_.end() : spell[1].at;
     const Span window{spell->at, std::min(spell->until + kAftermath, next - 1us)};
-    spell->longest_lapse =
-        std::max(spell->longest_lapse, worst_lapse(lapses, window).span.length());
+    const auto faults = std::span(charges_).subspan(spell->first, spell->end - spell->first);
+    if (lapse.touches(window) && std::ranges::any_of(faults, may_cause)) {
+      spell->longest_lapse = std::max(spell->longest_lapse, lapse.length());
+    }
   }
 }
 
@@ -153,7 +154,7 @@ void FaultCosts::finish(Report& report) && {
   }
   report.spells = std::move(spells_);
   for (Charge& charge : charges_) {
-    report.faults.push_back(charge.mark);
+    (charge.fault ? report.faults : report.orders).push_back(charge.mark);
     if (!charge.relays) continue;
     charge.failover.fault = charge.mark;
     report.failovers.push_back(std::move(charge.failover));

@@ -16,28 +16,28 @@ class FaultCosts {
   void add(lab::NodeIndex robot, const Progress& progress, const PoolUse& use);
   // Sums over the robots, for each second of the run.
   [[nodiscard]] const std::vector<Second>& fleet_seconds() const { return seconds_; }
-  // Sets the report's faults, spells and failovers, but for their metres lost.
+  // Sets the report's faults, orders, spells and failovers, but for their metres lost.
   void finish(Report& report) &&;
 
  private:
   struct Charge {
     FaultMark mark;
-    const lab::Fault* fault = nullptr;
+    const lab::Fault* fault = nullptr;     // None for an order.
     lab::NodeRange robots;                 // Those that it can touch.
     std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
     Failover failover;
   };
 
-  // Returns the lapses that no fault of the robot itself accounts for.
-  std::vector<Lapse> charge_lapses(lab::NodeIndex robot, const std::vector<Lapse>& lapses);
+  // Returns the fault or order with which the lapse begins and ends, if there is one.
+  const Charge* charge(lab::NodeIndex robot, Span lapse);
   void add_failover(Charge& charge, const Progress& progress, const std::vector<Lapse>& lapses,
                     const PoolUse& use) const;
-  void add_to_spells(lab::NodeIndex robot, const std::vector<Lapse>& lapses);
+  void add_to_spells(lab::NodeIndex robot, Span lapse, const Charge* cause);
   // Over those of the run's whole seconds. None if there are none.
   [[nodiscard]] std::optional<double> pace(std::int64_t from_s, std::int64_t to_s) const;
 
   const lab::Scenario& scenario_;
-  std::vector<Charge> charges_;  // In order of time.
+  std::vector<Charge> charges_;  // The faults in order of time, and then the orders.
   std::vector<SpellMark> spells_;
   std::vector<Second> seconds_;
 };

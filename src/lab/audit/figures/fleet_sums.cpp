@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "lab/audit/figures/fault_costs.h"
+#include "lab/audit/figures/spells.h"
 
 namespace leash::audit {
 namespace {
@@ -102,6 +103,32 @@ void note_crowds(const Run& run, Report& report) {
       sharing.size(), run.scenario().robot_count()));
 }
 
+// What the scenario asks for, and this run did not do.
+void note_undone(const Run& run, Report& report) {
+  const lab::Scenario& scenario = run.scenario();
+  const auto note = [&](std::string_view kind, const std::string& target, Duration at) {
+    if (at < scenario.end()) return;
+    report.unchecked.push_back(fmt::format("the {} of {} at {:g} s, since the run ended at {:g} s",
+                                           kind, target, to_seconds(at),
+                                           to_seconds(scenario.end())));
+  };
+  const auto note_fault = [&](const lab::Fault& fault) {
+    note(name_of(fault.kind), fault.target_name, fault.at);
+  };
+  std::ranges::for_each(scenario.faults, note_fault);
+  std::ranges::for_each(scenario.ambushes, note_fault, &lab::Ambush::fault);
+  for (const lab::Order& order : scenario.orders) {
+    const FaultMark mark = mark_of(order, scenario);
+    note(mark.kind, mark.target, mark.at);
+  }
+  for (const lab::ServerGroup& group : scenario.servers) {
+    if (group.model_url.empty() || !run.was_simulated()) continue;
+    report.unchecked.push_back(fmt::format(
+        "the model_url of {}. The fake model stood in, and only `leash run` calls yours",
+        group.name));
+  }
+}
+
 void sum_costs(const Run& run, Report& report) {
   const lab::Scenario& scenario = run.scenario();
   std::map<std::string, Duration> cpu_by_node;
@@ -137,6 +164,7 @@ Result<Report> sum_fleet(const Run& run,
                 .duration = scenario.duration};
   std::vector<Robot> robots(scenario.robot_count());
   Second total;
+  Duration wanting{};
   Duration busy{};
   Duration wasted{};
   std::int64_t served_bytes = 0;
@@ -149,6 +177,7 @@ Result<Report> sum_fleet(const Run& run,
     report.verdict += verdict;
     robots[robot] = {progress.total, progress.longest_wait, use.total, use.by_relay};
     total += progress.total;
+    wanting += use.total.wanting;
     busy += use.total.server;
     wasted += use.wasted;
     const lab::RobotGroup& group = scenario.robot_group(robot);
@@ -172,6 +201,8 @@ Result<Report> sum_fleet(const Run& run,
   report.jolts_per_m = ride.jolts_per_m;
   report.unleased_share = ratio(total.unleased_um_s, total.all_um_s);
   report.fresh_share = ride.fresh_share;
+  report.planned_time_share =
+      ratio(total.fresh_ticks, std::max<std::int64_t>(total.wanting_ticks, wanting / kTickPeriod));
   report.pool_busy = ratio(to_seconds(busy), slot_s);
   report.wasted_share = ratio(wasted.count(), busy.count());
   for (const Second& sum : faults.fleet_seconds()) {
@@ -191,6 +222,7 @@ Result<Report> sum_fleet(const Run& run,
   report.media = sum_media_use(scenario, run.reader().hosts());
   sum_costs(run, report);
   note_crowds(run, report);
+  note_undone(run, report);
   report.sum_up();
   return report;
 }

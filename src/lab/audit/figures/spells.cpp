@@ -21,6 +21,14 @@ std::vector<Strike> strikes_in(const lab::Scenario& scenario) {
   return strikes;
 }
 
+FaultMark mark_of(const lab::Order& order, const lab::Scenario& scenario) {
+  const Duration at = scenario.nodes[order.giver].start_at;
+  const Duration end = std::max(at, scenario.end());
+  return {std::string(lab::Order::kVerbNames.at(static_cast<std::size_t>(order.verb))),
+          order.target_name, at, std::min(at + order.lasts.value_or(end), end),
+          order.target.size()};
+}
+
 std::vector<SpellMark> spells_of(const std::vector<Strike>& strikes, Duration run_ends) {
   std::vector<SpellMark> spells;
   Duration changed{};

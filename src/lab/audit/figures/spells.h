@@ -19,6 +19,9 @@ struct Strike {
 // In order of time, as a report lists them.
 std::vector<Strike> strikes_in(const lab::Scenario& scenario);
 
+// As the scenario times it. One that the run ends before has no length.
+FaultMark mark_of(const lab::Order& order, const lab::Scenario& scenario);
+
 // A spell's faults each begin before the aftermath of an earlier one has ended. A fault that is
 // never undone is the new state of things, so only its start counts, and the next spell ends its
 // own. Only their places and times are set.

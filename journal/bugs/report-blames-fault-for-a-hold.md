@@ -1,0 +1,16 @@
+# A report charged a relay's death with other stands
+
+Area: lab. Status: fixed.
+
+**Found by** a model testing the pages.
+
+**Showed.** A failover that stopped nobody was charged with a hold's 20 s, or with the 85 s of robots that an earlier
+fault had killed. The page never showed the hold, and gave the earlier fault a false end.
+
+**Cause.** Reports knew no orders, and a spell took every stand that touched it.
+
+**Fix.** Orders are marked, and are suspects as faults are. A stand that begins and ends with one suspect counts only
+for that one's spell.
+
+**Test.** `FaultCosts.NeitherAHoldNorADeadRobotIsChargedToALaterSpell`, and
+`test_a_report_marks_orders_and_gives_a_lasting_fault_its_own_end` in a browser.
