@@ -17,9 +17,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A controller on TCP could not drive if it sent anything back](tcp-controller-that-replies.md) | fixed |
 | [A format with few decimals sent speeds over the limit](coarse-format-passes-limit.md) | fixed |
+| [A frozen stamp that jittered passed for a running clock](converted-stamp-hides-frozen-odometry.md) | fixed |
 | [A full pty blocked the motor loop for good](full-pty-blocks-motor-loop.md) | fixed |
 | [A keeper drove through a tick of the brake on the renewal of a plan that was refused](keeper-drives-on-refused-plan.md) | fixed |
 | [A keeper turned away the first zero of a robot that restarted at once](quick-restart-meets-own-command.md) | fixed |
+| [A keeper turned tighter than any of its commands](keeper-turns-tighter-than-least-radius.md) | fixed |
 | [A late blend sped up a base that reads stamps](late-blend-speeds-up-a-stamped-base.md) | fixed |
 | [A late tick on a slow link carried a plan past its age limits](late-tick-outlasts-expiry-on-timeout-base.md) | fixed |
 | [A link of 0.1 to 3 ms made the loop skip ticks](handed-on-commands-skip-ticks.md) | fixed |
@@ -221,10 +223,22 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
+| [A column that numbered the calls gave batch sizes](capacity-takes-counter-for-batch-size.md) | fixed |
+| [A histogram's buckets were read as calls](capacity-ignores-histogram-counts.md) | fixed |
+| [A pin that no server had was blamed on speed](capacity-blames-speed-for-unserved-pin.md) | fixed |
 | [A refused sandbox took away the running one's speed limit](refused-sandbox-drops-running-ones-limit.md) | fixed |
+| [A report charged a relay's death with other stands](report-blames-fault-for-a-hold.md) | fixed |
 | [A report charged almost nothing for robots that were down](dead-robots-cost-nothing.md) | replaced by [fault-costs.md](../fault-costs.md) |
+| [A report did not say what the run had left undone](fault-after-end-passes-unmade.md) | fixed |
+| [An answer stated a curve that it had not used](capacity-states-curve-it-did-not-use.md) | fixed |
+| [An audit joined the folders of two runs](audit-joins-folders-of-two-runs.md) | fixed |
+| [An audit passed a run in which a node had crashed](audit-passes-a-crashed-run.md) | fixed |
+| [An audit took another run's twins](audit-takes-changed-twins.md) | fixed |
+| [Calls on a P100 were left out as percentiles](capacity-drops-slow-gpus-as-totals.md) | fixed |
 | [Capacity measured a fleet's start, and sampled faults of relays wrongly](capacity-cuts-warm-up.md) | fixed |
 | [Capacity misread three kinds of latency file](capacity-misreads-latencies.md) | fixed |
+| [Decimal commas were taken for two columns](capacity-splits-decimal-commas.md) | fixed |
+| [Frozen robots did not count against the time with a plan](dead-robots-leave-fresh-share.md) | fixed |
 | [One batch size over 64 made every batch's time pass for one frame's](capacity-batch-column.md) | fixed |
 | [The audit called a right command misattributed, on a tight and slowed curve](audit-magnifies-rounding-on-a-curve.md) | fixed |
 | [The audit excused a missed tick for a stall that must cost none](audit-excuses-short-stall.md) | fixed |
@@ -235,11 +249,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The audit refused a rightly shortened brake step on a base that reads stamps](audit-refuses-a-stamped-short-step.md) | fixed |
 | [The audit timed a stop by the next row, and not by the wheels](audit-times-rest-by-the-next-row.md) | fixed |
 | [The lab's radios and places misjudged some runs](radios-and-places.md) | fixed |
+| [The network's latency sized the pool](capacity-takes-network-column-for-model.md) | fixed |
 | [The outside check gave an eased stop too much time to spare](outside-check-overrates-an-eases-slack.md) | fixed |
 | [The report misled about robots that share a process](crowds-mislead-the-report.md) | fixed |
 | [The search called some recoveries slow that were not](search-misjudged-recovery.md) | fixed |
 | [The search said that a hold was ignored, after it had been lifted](search-misses-a-lift-within-a-tick.md) | fixed |
 | [`leash capacity` gave the answer for 1,500 ms under the heading 500 ms](capacity-wrong-expiry.md) | fixed |
+| [`leash capacity` knew no orders](capacity-counts-orders-as-servers.md) | fixed |
 | [`leash capacity` left a pool's one fast server out of its sample](capacity-drops-rare-server.md) | fixed |
 | [`leash capacity` left failed and slow calls out in silence](capacity-drops-calls.md) | fixed |
 | [`leash capacity` named one round trip, and answered for another](capacity-ignores-round-trip.md) | fixed |
