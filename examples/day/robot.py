@@ -17,7 +17,6 @@ class Picker:
         self.name, self.robot, self.wheels = name, robot, wheels
         self.state = wheels.odometry()
         robot.on_task_end(self.note_end)
-        robot.set_battery(80)
 
     def note_end(self, end: leash.TaskStatus) -> None:
         with open(f"{self.name}.ended", "a") as ended:
@@ -40,6 +39,7 @@ def main(config: str) -> None:
         shutter = time.monotonic()
         while True:
             robot.add_frame(leash.now(), take_picture(), picker.state)
+            robot.set_battery(80)
             shutter += 1 / 15
             time.sleep(max(0, shutter - time.monotonic()))
 

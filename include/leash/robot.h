@@ -225,7 +225,8 @@ class Robot {
   // air among the robots that name it. Leash reads this itself from a Wi-Fi card in this computer,
   // so call it only behind a bridge or on another kind of radio, at each change.
   void set_radio(std::string cell, double mbit_s = 0);
-  // For the fleet manager of the config's [vda5050]. Outside 0 to 100, the charge is not known.
+  // For the fleet manager of the config's [vda5050]. A reading lasts a minute. Up to 110 counts as
+  // 100. Outside 0 to 110, the charge is not known.
   void set_battery(double percent, bool charging = false);
 
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is

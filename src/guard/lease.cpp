@@ -16,6 +16,10 @@ bool fits(const Schedule& schedule, std::int32_t limit) {
   return limit > 0;
 }
 
+bool passes(RimLimit rim, const Schedule& schedule, Tick tick) {
+  return schedule.rim_um_s > rim.um_s && rim.speed_um_s(schedule.at(tick)) > rim.um_s;
+}
+
 }  // namespace
 
 void Lease::take(const Order& order) {
@@ -44,6 +48,7 @@ std::optional<Refusal> Lease::objection(const Schedule& schedule, const Senses& 
     return Refusal::kOtherInstruction;
   if (schedule.pins != senses.pins) return Refusal::kOtherModelVersion;
   if (!fits(schedule, senses.speed_limit_um_s)) return Refusal::kSpeedLimit;
+  if (passes(senses.rim, schedule, schedule.first_tick)) return Refusal::kSpeedLimit;
   if (superseded) return Refusal::kSuperseded;
   if (schedule.frame <= running_.frame) return Refusal::kNotNewer;
   return std::nullopt;
@@ -66,7 +71,8 @@ bool Lease::follows_schedule(Tick tick) const { return tick < ramp_tick_; }
 
 Cut Lease::cut(Tick tick, const Senses& senses, bool late) {
   Cut why = late ? Cut::kLate : Cut::kNone;
-  if (breaks_speed_limit(tick, senses.speed_limit_um_s)) why = Cut::kSpeedLimit;
+  const bool swings = passes(senses.rim, running_, tick);
+  if (swings || breaks_speed_limit(tick, senses.speed_limit_um_s)) why = Cut::kSpeedLimit;
   if (!still_counts(running_.instruction, instruction_, chained_)) why = Cut::kNewInstruction;
   if (shut_down_) why = Cut::kShutdown;
   if (senses.local_stop) why = Cut::kLocalStop;

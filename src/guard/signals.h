@@ -34,6 +34,7 @@ struct Senses {
   bool takes_renewals = false;  // Between two ticks, the base can be given a later deadline.
   Duration wheels_behind{};     // A keeper's needed this long to reach the last plan's command.
   Duration unseen_wait{};       // A command may reach the base this much later than the base says.
+  RimLimit rim;
 };
 
 enum class Source : std::uint8_t { kPlan, kBrake, kStop };
@@ -63,6 +64,7 @@ struct Report {
   bool local_stop = false;
   bool only_held = false;
   std::int32_t speed_limit_um_s = kNoSpeedLimit;
+  RimLimit rim;
   // After a start, or a freeze that the base did not sit out, until it is at rest. No plan starts.
   bool awaits_rest = false;
   std::optional<Command> command;  // Meanwhile absent, or zero.

@@ -75,7 +75,9 @@ void Strictest::add(const Restraint& restraint) {
 }
 
 void Set::impose(Key key, Terms terms) {
-  if (all_.size() >= kMostOwners && rules_of(key.source).listed && find(key) == nullptr) {
+  const SourceRules& rules = rules_of(key.source);
+  if (all_.size() >= kMostOwners && rules.listed && !rules.named_by.empty() &&
+      find(key) == nullptr) {
     key.owner = kTheRest;
     terms = {.um_s = terms.um_s, .about = "among too many to tell apart"};
     if (const Restraint* rest = find(key)) terms.um_s = std::min(terms.um_s, rest->terms.um_s);

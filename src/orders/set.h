@@ -27,7 +27,8 @@ struct Terms {
   std::int32_t um_s = 0;  // For a limit.
   // For an owner that numbers its words, so that one which comes late undoes no later one.
   std::uint64_t serial = 0;
-  std::string about;  // For people, such as "on /leash/hold".
+  std::string about;          // For people, such as "on /leash/hold".
+  std::int32_t reach_um = 0;  // Above zero, the limit is also a guard::RimLimit. It is not saved.
 };
 
 struct Restraint {
@@ -57,7 +58,8 @@ struct Strictest {
 
 class Set {
  public:
-  // Beyond this many restraints, a source's new owners share one, which only its id lifts.
+  // Beyond this many restraints, a source's new owners share one, which only its id lifts. A
+  // source whose restraints no id lifts is exempt.
   static constexpr std::size_t kMostOwners = 256;
 
   // `boot` is a random number. It goes into each id.

@@ -25,6 +25,7 @@ enum class Source : std::uint8_t {
   kOperator,
   kFleetPause,
   kFleetEdge,
+  kNoPosition,
 };
 
 // An owner can always end its own restraint. The rest says who else can.
@@ -51,6 +52,7 @@ inline constexpr SourceRules kSources[] = {
     {"operator", "an operator's order", "", "", false},
     {"fleet_pause", "the fleet manager", "", "", true},
     {"fleet_edge", "the fleet manager", "", "", false},
+    {"no_position", "the loss of the robot's position", "", "", false},
 };
 
 constexpr const SourceRules& rules_of(Source source) {

@@ -49,14 +49,18 @@ struct Difference {
 // rounding of a step's length must not pair it with its neighbour, so a brief overlap is left out.
 Difference compare(const log::Schedule& logged, const wire::Plan& plan) {
   const std::vector<Velocity> old = log::unpack(logged.steps());
-  const Duration old_step(std::max(logged.step_us(), 1U)), step(plan.step_us());
+  // As the relay sent it, since the new plan has met no robot.
+  const double times = logged.slowed_for_edge() > 1 ? logged.slowed_for_edge() : 1;
+  const Duration old_step(std::max(std::lround(logged.step_us() / times), 1L));
+  const Duration step(plan.step_us());
   const Duration old_length = old_step * std::ssize(old), length = step * plan.linear_um_s_size();
   Difference most{.longer_s = to_seconds(length - old_length)};
   line_up(old_step, step, std::min(old_length, length), [&](int i, int j, Duration overlap) {
     if (3 * overlap < std::min(old_step, step)) return;
-    most.m_s = std::max(most.m_s, std::abs(plan.linear_um_s(j) / 1e6 - old[i].linear_um_s / 1e6));
-    most.rad_s =
-        std::max(most.rad_s, std::abs(plan.angular_urad_s(j) / 1e6 - old[i].angular_urad_s / 1e6));
+    most.m_s =
+        std::max(most.m_s, std::abs(plan.linear_um_s(j) / 1e6 - times * old[i].linear_um_s / 1e6));
+    most.rad_s = std::max(
+        most.rad_s, std::abs(plan.angular_urad_s(j) / 1e6 - times * old[i].angular_urad_s / 1e6));
   });
   return most;
 }

@@ -5,11 +5,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <mosquitto.h>
+#include <mqtt_protocol.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -22,12 +24,14 @@
 
 #include "io/clock.h"
 #include "io/disk/descriptor.h"
+#include "io/net/socket_address.h"
 
 namespace leash::vda5050 {
 namespace {
 
 constexpr int kKeepAliveS = 15;
 constexpr Duration kHandshakeWithin = 15s;
+constexpr Duration kAddressAnswersWithin = 2s;
 constexpr Duration kGoodbyeWithin = 2s;
 constexpr int kPauseMs = 1000;
 
@@ -46,8 +50,7 @@ class Broker::Line {
     pthread_setname_np(pthread_self(), "leash-mqtt");
     while (!closing_) {
       try {
-        connect_unshared();
-        serve();
+        serve_in_either_version(find_host());
       } catch (const std::runtime_error& error) {
         tell([&](const Client& client) { client.on_lost(error.what()); });
       }
@@ -78,9 +81,10 @@ class Broker::Line {
     std::shared_ptr<const void> kept_from_children;
     std::string trouble;  // The library's codes are vague, and its log says more.
     bool refused = false;
+    bool has_mqtt_5 = false;
+    bool may_lack_version = false;  // It took the dial, and has neither welcomed nor ignored it.
+    int last_subscription = 0;      // The number of that message.
     bool subscribed = false;
-    int goodbye = 0;  // The number of that message.
-    bool ended = false;
   };
 
   static Line& of(void* line) { return *static_cast<Line*>(line); }
@@ -97,9 +101,12 @@ class Broker::Line {
     return report;
   }
 
-  void check(int code) const {
+  void check(int code) {
     if (code == MOSQ_ERR_SUCCESS && !session_.refused) return;
-    if (code == MOSQ_ERR_KEEPALIVE) throw std::runtime_error("it does not answer");
+    if (code == MOSQ_ERR_KEEPALIVE) {
+      session_.may_lack_version = false;
+      throw std::runtime_error("it does not answer");
+    }
     throw std::runtime_error(session_.trouble.empty() ? mosquitto_strerror(code)
                                                       : session_.trouble);
   }
@@ -109,19 +116,58 @@ class Broker::Line {
     session_.refused = true;
   }
 
-  int send(const Report& report, int* number = nullptr) {
-    return mosquitto_publish(handle(), number, report.topic.c_str(),
+  int send(const Report& report) {
+    return mosquitto_publish(handle(), nullptr, report.topic.c_str(),
                              static_cast<int>(report.text.size()), report.text.data(), report.qos,
                              report.retained);
   }
 
+  // The library would wait two minutes for each of a name's addresses that is silent. Each search
+  // begins after the last one's find, since a broker that hangs still takes dials.
+  std::string find_host() {
+    const auto addresses =
+        io::resolve_addresses(fmt::format("[{}]:{}", settings_.host, settings_.port));
+    if (!addresses || addresses->size() == 1) return settings_.host;
+    for (std::size_t left = addresses->size(); left > 0; --left) {
+      const io::Address& address = (*addresses)[next_address_++ % addresses->size()];
+      if (takes_dials(address)) return or_throw(io::split_address(to_string(address))).host;
+    }
+    throw std::runtime_error("each of its addresses has refused the dial, or is silent");
+  }
+
+  bool takes_dials(const io::Address& address) {
+    const io::SocketAddress to = io::to_socket_address(address);
+    const io::Descriptor probe(
+        socket(to.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (::connect(probe.number(), &to.any, sizeof to) != 0 && errno != EINPROGRESS) return false;
+    const Instant end = io::system_clock().now() + kAddressAnswersWithin;
+    while (!closing_ && io::system_clock().now() < end) {
+      if (const short happened = wait(probe.number(), POLLOUT)) return happened == POLLOUT;
+    }
+    return false;
+  }
+
+  // Only MQTT 5 keeps the flag on what a bridge has retained. A broker that lacks it refuses the
+  // connection, or just hangs up.
+  void serve_in_either_version(const std::string& host) {
+    try {
+      connect_unshared(host, MQTT_PROTOCOL_V5);
+      return serve();
+    } catch (const std::runtime_error&) {
+      if (!session_.may_lack_version) throw;
+    }
+    session_ = {};
+    connect_unshared(host, MQTT_PROTOCOL_V311);
+    serve();
+  }
+
   // A child of the program would keep the connection open after the robot's death, and so hold back
   // the last will. One that was forked while the library dialled has it already.
-  void connect_unshared() {
+  void connect_unshared(const std::string& host, int version) {
     constexpr int kMostDials = 4;
     for (int dials = 1;; ++dials) {
       const std::uint64_t forks = io::count_forks();
-      connect();
+      connect(host, version);
       if (io::count_forks() == forks || dials == kMostDials) return;
       mosquitto_disconnect(handle());
       session_ = {};
@@ -135,13 +181,15 @@ class Broker::Line {
   }
 
   // The session is clean, so the broker keeps no order for a robot that is away.
-  void connect() {
+  void connect(const std::string& host, int version) {
     static const int kStarted = mosquitto_lib_init();
     check(kStarted);
     std::string name = prefix_.substr(0, prefix_.size() - 1);
     std::ranges::replace(name, '/', '-');  // Mosquitto's patterns of access allow no slash.
     session_.handle.reset(mosquitto_new(name.c_str(), true, this), mosquitto_destroy);
     check(mosquitto_int_option(handle(), MOSQ_OPT_TCP_NODELAY, 1));
+    check(mosquitto_int_option(handle(), MOSQ_OPT_PROTOCOL_VERSION, version));
+    session_.has_mqtt_5 = version == MQTT_PROTOCOL_V5;
     listen();
     if (settings_.tls) secure();
     check(mosquitto_username_pw_set(handle(), unless_empty(settings_.username),
@@ -149,7 +197,8 @@ class Broker::Line {
     const Report will = connection(Connection::kBroken);
     check(mosquitto_will_set(handle(), will.topic.c_str(), static_cast<int>(will.text.size()),
                              will.text.data(), will.qos, will.retained));
-    check(mosquitto_connect(handle(), settings_.host.c_str(), settings_.port, kKeepAliveS));
+    check(mosquitto_connect(handle(), host.c_str(), settings_.port, kKeepAliveS));
+    session_.may_lack_version = true;
     fcntl(mosquitto_socket(handle()), F_SETFD, FD_CLOEXEC);
     session_.kept_from_children = io::keep_from_children(mosquitto_socket(handle()));
   }
@@ -181,8 +230,17 @@ class Broker::Line {
          "the broker's name");
     SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_cert_verify_callback(tls, verify, this);
+    SSL_CTX_set_ex_data(tls, 0, this);
+    SSL_CTX_set_info_callback(tls, ask_by_name);
     check(mosquitto_int_option(handle(), MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 0));
     check(mosquitto_void_option(handle(), MOSQ_OPT_SSL_CTX, tls));
+  }
+
+  // The library would ask the server for the address that it has dialled.
+  static void ask_by_name(const SSL* link, int event, int /*value*/) {
+    if (event != SSL_CB_HANDSHAKE_START) return;
+    const Line& line = of(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(link), 0));
+    SSL_set_tlsext_host_name(const_cast<SSL*>(link), line.settings_.host.c_str());
   }
 
   static int verify(X509_STORE_CTX* chain, void* line) {
@@ -203,55 +261,69 @@ class Broker::Line {
     mosquitto_connect_callback_set(
         handle(), [](mosquitto*, void* line, int code) { of(line).on_connected(code); });
     mosquitto_subscribe_callback_set(
-        handle(), [](mosquitto*, void* line, int, int count, const int* granted) {
-          of(line).on_subscribed(std::span(granted, count));
+        handle(), [](mosquitto*, void* line, int number, int count, const int* granted) {
+          of(line).on_subscribed(number, std::span(granted, count));
         });
     mosquitto_message_callback_set(handle(),
                                    [](mosquitto*, void* line, const mosquitto_message* message) {
                                      of(line).on_message(*message);
                                    });
-    mosquitto_publish_callback_set(handle(), [](mosquitto*, void* line, int number) {
-      of(line).session_.ended |= number == of(line).session_.goodbye;
-    });
   }
 
+  // The answer to the second subscription follows all that the broker had stored for the first.
   void on_connected(int code) {
     if (code != 0) return refuse(mosquitto_connack_string(code));
+    session_.may_lack_version = false;
     std::string orders = prefix_ + "order";
     std::string actions = prefix_ + "instantActions";
     const std::array topics{orders.data(), actions.data()};
-    mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 0, 0, nullptr);
+    mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 0,
+                                 session_.has_mqtt_5 ? MQTT_SUB_OPT_RETAIN_AS_PUBLISHED : 0,
+                                 nullptr);
+    mosquitto_subscribe(handle(), &session_.last_subscription, (prefix_ + "connection").c_str(), 0);
   }
 
   // Only now is it online, or the fleet manager's first order could be lost.
-  void on_subscribed(std::span<const int> granted) {
-    if (std::ranges::count(granted, 0) != 2) return refuse("it lets the robot read no orders");
+  void on_subscribed(int number, std::span<const int> granted) {
+    if (number != session_.last_subscription) {
+      if (std::ranges::count(granted, 0) != 2) refuse("it lets the robot read no orders");
+      return;
+    }
+    if (session_.refused) return;
     session_.subscribed = true;
     send(connection(Connection::kOnline));
     take_outbox();  // What waited is out of date.
-    tell([](const Client& client) { client.on_subscribed(); });
+    tell([this](const Client& client) { client.on_subscribed(session_.has_mqtt_5); });
   }
 
   void on_message(const mosquitto_message& message) {
-    const std::string_view topic = message.topic;
+    std::string_view topic = message.topic;
     if (!topic.starts_with(prefix_)) return;
+    topic.remove_prefix(prefix_.size());
     const std::string_view text(static_cast<const char*>(message.payload), message.payloadlen);
-    tell([&](const Client& client) {
-      client.on_message(topic.substr(prefix_.size()), text, message.retain);
-    });
+    if (topic == "connection") {
+      // Another broker may send an earlier connection's will long after this one began.
+      if (session_.subscribed && says_broken(text)) send(connection(Connection::kOnline));
+      return;
+    }
+    const Delivery delivery = !message.retain       ? Delivery::kLive
+                              : session_.subscribed ? Delivery::kFlagged
+                                                    : Delivery::kStored;
+    tell([&](const Client& client) { client.on_message(topic, text, delivery); });
   }
 
   void serve() {
     const Instant began = io::system_clock().now();
-    while (!session_.ended) {
-      if (!session_.subscribed && closing_) return;
+    while (!closing_) {
       if (!session_.subscribed && io::system_clock().now() - began > kHandshakeWithin) {
         check(MOSQ_ERR_KEEPALIVE);
       }
       // The library would queue without end for a broker that does not read.
       if (session_.subscribed && !mosquitto_want_write(handle())) flush();
-      const short events = mosquitto_want_write(handle()) ? POLLIN | POLLOUT : POLLIN;
-      const short happened = wait(mosquitto_socket(handle()), events | POLLRDHUP);
+      // From 2.0.15 on, the library wants to write throughout a TLS handshake, in which it cannot.
+      const bool writes = session_.subscribed && mosquitto_want_write(handle());
+      const short happened =
+          wait(mosquitto_socket(handle()), POLLIN | POLLRDHUP | (writes ? POLLOUT : 0));
       check(mosquitto_loop_read(handle(), 1));
       check(mosquitto_loop_write(handle(), 1));
       check(mosquitto_loop_misc(handle()));
@@ -260,15 +332,22 @@ class Broker::Line {
       ioctl(mosquitto_socket(handle()), FIONREAD, &unread);
       if ((happened & POLLRDHUP) != 0 && unread == 0) check(MOSQ_ERR_CONN_LOST);
     }
-    mosquitto_disconnect(handle());
+    if (session_.subscribed) say_goodbye();
+  }
+
+  // It awaits no answer before the DISCONNECT, so a broker that has stalled sends no will later.
+  // But it lets the broker hang up first, since a reset could overtake these last words.
+  void say_goodbye() {
+    flush();
+    check(send(connection(Connection::kOffline)));
+    const io::Descriptor open(fcntl(mosquitto_socket(handle()), F_DUPFD_CLOEXEC, 0));
+    check(mosquitto_disconnect(handle()));
+    pollfd hang_up{open.number(), POLLRDHUP};
+    poll(&hang_up, 1, kGoodbyeWithin / 1ms);
   }
 
   void flush() {
-    const bool is_last = closing_;
     for (const auto& [topic, report] : take_outbox()) check(send(report));
-    if (is_last && session_.goodbye == 0) {
-      check(send(connection(Connection::kOffline), &session_.goodbye));
-    }
   }
 
   std::map<std::string, Report> take_outbox() {
@@ -296,7 +375,8 @@ class Broker::Line {
   std::future<void> has_ended_ = ended_.get_future();
   // One serves every dial, since the library never frees one whose dial has failed.
   const std::shared_ptr<SSL_CTX> tls_{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
-  Session session_;  // Only the thread touches it.
+  Session session_;  // Only the thread touches these two.
+  std::size_t next_address_ = 0;
 };
 
 bool Broker::is_built() { return true; }

@@ -15,8 +15,8 @@ class Broker {
   // That thread calls these, and never after the destructor.
   struct Client {
     std::function<Report(Connection)> connection;
-    std::function<void()> on_subscribed;
-    std::function<void(std::string_view topic, std::string_view text, bool retained)> on_message;
+    std::function<void(bool has_mqtt_5)> on_subscribed;
+    std::function<void(std::string_view topic, std::string_view text, Delivery)> on_message;
     std::function<void(const std::string& why)> on_lost;
   };
 

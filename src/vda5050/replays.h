@@ -10,20 +10,25 @@
 #include <utility>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace leash::vda5050 {
+
+// Whether that timestamp is within 5 s of `now`.
+bool is_recent(const std::string& timestamp, WallTime now);
 
 class Replays {
  public:
   static constexpr std::size_t kKept = 32;  // For each topic.
 
-  // True if the same bytes are among those that are kept, or if `timestamp` is before all of
-  // theirs. It is then kept too, so a fleet manager whose clock was set back loses only one
-  // message.
-  bool is_old(std::string_view topic, std::string_view text, const std::string& timestamp);
+  // True if the same bytes are among those that are kept. Once some have had to go, also if
+  // `timestamp` is before most of theirs, unless it `is_recent()`: a clock may have been set back.
+  bool is_old(std::string_view topic, std::string_view text, const std::string& timestamp,
+              WallTime now);
 
   [[nodiscard]] std::string save() const;
-  // An empty text is a first start. After a failure, each topic's first message counts as old.
+  // An empty text is a first start. After a failure, a topic's messages are old until one is
+  // recent.
   Result<> load(const Result<std::string>& saved);
 
  private:

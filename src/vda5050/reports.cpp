@@ -84,13 +84,18 @@ Json features_of(const Settings& settings) {
 
 }  // namespace
 
+bool says_broken(std::string_view text) {
+  return text.find(R"("connectionState":"CONNECTIONBROKEN")") != text.npos;
+}
+
 Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts) {
-  const Battery battery = facts.battery.value_or(Battery{settings_.battery_percent});
+  const Battery battery = facts.battery();
+  const double charge = battery.percent.value_or(settings_.battery_percent);
   // Leash knows nothing of the robot's safety system. Its own stops are among the errors.
   Json state{{"driving", !facts.rested_at},
              {"paused", vehicle.is_paused()},
              {"operatingMode", vehicle.is_manual() ? "MANUAL" : "AUTOMATIC"},
-             {"batteryState", {{"batteryCharge", battery.percent}, {"charging", battery.charging}}},
+             {"batteryState", {{"batteryCharge", charge}, {"charging", battery.charging}}},
              {"safetyState", {{"eStop", "NONE"}, {"fieldViolation", false}}}};
   for (const char* list : {"nodeStates", "edgeStates", "actionStates", "errors", "information"}) {
     state[list] = Json::array();
@@ -100,7 +105,7 @@ Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts)
     state["actionStates"].push_back(entry_for(one));
   }
   for (const Problem& one : vehicle.problems(facts)) state["errors"].push_back(entry_for(one));
-  if (!facts.battery) {
+  if (!battery.percent) {
     state["information"].push_back({{"infoType", "batteryUnknown"},
                                     {"infoLevel", "INFO"},
                                     {"infoDescription", "the charge is not measured"}});
@@ -121,12 +126,13 @@ Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts)
 
 Report Reports::factsheet(WallTime time) {
   const guard::AxisLimits& linear = settings_.limits.linear;
+  const bool is_steered = settings_.limits.min_radius_um > 0;
   Json sheet{{"protocolFeatures", features_of(settings_)},
              {"agvGeometry", Json::object()},
              {"loadSpecification", Json::object()}};
   sheet["typeSpecification"] = {{"seriesName", settings_.series},
                                 {"seriesDescription", fmt::format("On Leash {}", build())},
-                                {"agvKinematic", "DIFF"},
+                                {"agvKinematic", is_steered ? "THREEWHEEL" : "DIFF"},
                                 {"agvClass", "CARRIER"},
                                 {"maxLoadMass", settings_.max_load_kg},
                                 {"localizationTypes", Json::array()},

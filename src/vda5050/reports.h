@@ -20,6 +20,9 @@ struct Report {
 
 enum class Connection : std::uint8_t { kOnline, kOffline, kBroken };
 
+// Of a message on `connection`.
+bool says_broken(std::string_view text);
+
 // It numbers each topic's messages.
 class Reports {
  public:

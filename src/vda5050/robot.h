@@ -6,11 +6,13 @@
 #include <optional>
 #include <string>
 
+#include "base/time.h"
 #include "vda5050/messages.h"
 
 namespace leash::vda5050 {
 
 inline constexpr Duration kPoseLasts = 2s;
+inline constexpr Duration kBatteryLasts = 60s;
 
 struct Pose {
   Instant seen;
@@ -21,23 +23,29 @@ struct Pose {
 };
 
 struct Battery {
-  double percent = 0;
+  Instant seen;
+  std::optional<double> percent;
   bool charging = false;
 };
 
 struct Facts {
   Instant now;
+  WallTime wall;  // It may be wrong, so it can only show that a message is new.
   std::optional<Pose> last_pose;
   std::optional<Instant> lost_at;    // The last frame with no position.
   std::optional<Instant> rested_at;  // Its last tick, unless it may be moving.
+  Instant driven_at;                 // Its last command that was not zero.
   std::optional<Problem> halt;       // What else keeps it from driving.
-  std::optional<Battery> battery;
-  double commanded_m = 0;  // Since the boot.
+  std::optional<Battery> last_battery;
+  double unseen_m = 0;  // As in robot::Whereabouts.
 
   // Null unless it is recent, and from the latest frame.
   [[nodiscard]] const Pose* pose() const {
     if (!last_pose || lost_at > last_pose->seen) return nullptr;
     return now - last_pose->seen <= kPoseLasts ? &*last_pose : nullptr;
+  }
+  [[nodiscard]] Battery battery() const {
+    return last_battery && now - last_battery->seen <= kBatteryLasts ? *last_battery : Battery{};
   }
 };
 
@@ -47,6 +55,7 @@ class Robot {
 
   // These are as in host::Tasks.
   virtual void begin_order() = 0;
+  virtual void reopen_order() = 0;
   virtual TaskId follow(std::string name, std::string instruction) = 0;
   virtual void finish_step(std::string reason) = 0;
   virtual void end_order(const std::string& reason) = 0;
@@ -54,13 +63,14 @@ class Robot {
   virtual TaskStatus status(TaskId task) = 0;
   virtual bool awaits_log(TaskId task) = 0;
   virtual bool has_tasks() = 0;
-  // These two touch only the fleet manager's own restraints.
+  // These two touch only the fleet manager's own restraints. A limit of zero is for want of a
+  // position.
   virtual void set_pause(bool paused) = 0;
   virtual void set_limit(const Edge& edge) = 0;
   // What the next boot's Replays are to load.
   virtual void save_replays(std::string text) = 0;
-  // A restart would find what set_pause() was last given, and all that was saved before that.
-  virtual bool has_saved_pause() = 0;
+  // A restart would find what set_pause() and save_replays() were last given.
+  virtual bool has_saved() = 0;
   virtual void warn(const std::string& sentence) = 0;
 };
 

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/quotes.h"
+#include "base/random.h"
 #include "base/time.h"
 #include "wire/network.h"
 
@@ -47,6 +48,13 @@ bool is_at(const Pose& pose, const Node& node) {
   if (distance(pose, node) > node.within_m) return false;
   return !node.theta || std::abs(std::remainder(pose.theta - *node.theta, 2 * std::numbers::pi)) <=
                             node.within_rad;
+}
+
+std::string task_name(const std::string& order, const std::string& step) {
+  std::string whole = order + "/" + step;
+  if (whole.size() <= wire::kMaxNameBytes) return whole;
+  const std::string mark = fmt::format("~{:016x}", stable_hash(whole));
+  return shorten(whole, wire::kMaxNameBytes - mark.size()) + mark;
 }
 
 }  // namespace
@@ -153,7 +161,9 @@ std::optional<Problem> Route::check_start(const Order& order, const Facts& facts
 void Route::take(Order order, const Facts& facts) {
   std::vector<Node> nodes = std::exchange(order.nodes, {});
   const bool was_active = is_active();
-  if (order.id != order_.id) {
+  const bool is_new = order.id != order_.id;
+  if (is_new) {
+    robot_.begin_order();
     joining_ = nodes[0].actions;
     if (has_reached(nodes[0], *facts.pose())) {
       last_ = std::move(nodes[0]);
@@ -161,7 +171,7 @@ void Route::take(Order order, const Facts& facts) {
       ahead_.push_back(std::move(nodes[0]));
     }
     ended_.clear();
-    moved_at_m_ = facts.commanded_m;
+    unseen_before_m_ = facts.unseen_m;
     cancelled_ = false;
   } else {
     ahead_.resize(released());
@@ -175,7 +185,7 @@ void Route::take(Order order, const Facts& facts) {
   }
   std::move(nodes.begin() + 1, nodes.end(), std::back_inserter(ahead_));
   order_ = std::move(order);
-  if (!was_active && is_active()) robot_.begin_order();
+  if (!is_new && !was_active && is_active()) robot_.reopen_order();
 }
 
 void Route::cancel() {
@@ -201,15 +211,16 @@ void Route::clear_if_cancelled() {
 
 bool Route::advance(const Facts& facts) {
   rested_at_ = facts.rested_at.value_or(rested_at_);
-  if (facts.last_pose && distance(before_, *facts.last_pose) > 0) moved_at_m_ = facts.commanded_m;
+  unseen_before_m_ = std::min(unseen_before_m_, facts.unseen_m);
   if (cancelled_) {
     if (robot_.has_tasks()) robot_.set_limit({});
     before_ = facts.last_pose.value_or(Pose{});
     return false;
   }
-  bool changed = step_ != Step::kNone && end_step(facts);
+  const bool was_idle = step_ == Step::kNone;
+  bool changed = !was_idle && end_step(facts);
   if (changed) step_ = Step::kNone;
-  if (step_ == Step::kNone && dead_end_.empty()) changed |= begin_step(facts);
+  if (step_ == Step::kNone && dead_end_.empty()) changed |= begin_step(facts, was_idle);
   before_ = facts.last_pose.value_or(Pose{});
   std::erase_if(behind_, [&](const Traversed& edge) {
     return distance(before_, edge.to) > settings_.max_detour_m + edge.within_m;
@@ -247,10 +258,10 @@ bool Route::end_step(const Facts& facts) {
         "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", *off_m,
         in_quotes(goal().id)));
   }
-  const double unseen_m = facts.commanded_m - moved_at_m_;
+  const double unseen_m = facts.unseen_m - unseen_before_m_;
   if (unseen_m > std::min(kMostUnseenM, roams_within_m(goal()))) {
     return give_up(
-        fmt::format("the robot was driven {:.1f} m, but its position has not changed; check its "
+        fmt::format("the robot was driven {:.1f} m, but its position has hardly changed; check its "
                     "localiser and its wheels",
                     unseen_m));
   }
@@ -297,8 +308,8 @@ bool Route::traverse(const Pose& pose) {
   return ahead_.size() < left;
 }
 
-bool Route::begin_step(const Facts& facts) {
-  const bool acts = !last_.actions.empty();
+bool Route::begin_step(const Facts& facts, bool was_idle) {
+  bool acts = !last_.actions.empty();
   const bool drives = !acts && !ahead_.empty() && ahead_.front().released;
   // So that the plan which is driving ends.
   if (!drives) robot_.finish_step("the robot reached the node");
@@ -307,14 +318,31 @@ bool Route::begin_step(const Facts& facts) {
     return false;
   }
   if (const auto why = robot_.why_order_is_over()) return give_up(*why);
-  if (!acts && !drives) return false;
+  // An action must not be done twice, so a restart must know that its order has come before.
+  if (acts ? !robot_.has_saved() : !drives) return false;
+  // Anything may have moved a robot that had no step.
+  if (acts && was_idle) {
+    if (facts.pose() == nullptr) return false;
+    acts = is_at(*facts.pose(), last_);
+    if (!acts && last_.instruction.empty()) {
+      return give_up("the robot has left the node, and has no instruction that leads back");
+    }
+    if (!acts) go_back();
+  }
   step_ = acts ? Step::kActing : Step::kDriving;
   give_up_at_ = kNever;
   robot_.set_limit(slowest_edge(facts));
   const std::string& id = acts ? last_.actions.front().id : ahead_.front().id;
-  task_ = robot_.follow(shorten(order_.id + "/" + id, wire::kMaxNameBytes),
+  task_ = robot_.follow(task_name(order_.id, id),
                         acts ? last_.actions.front().instruction : ahead_.front().instruction);
   return true;
+}
+
+// The last node is to be reached again, by no edge.
+void Route::go_back() {
+  ahead_.push_front(last_);
+  ahead_.front().edge = {};
+  last_.actions.clear();
 }
 
 void Route::end_action(Progress progress, const std::string& result) {

@@ -16,6 +16,7 @@ struct ActionState {
   Action action;
   Progress progress = Progress::kWaiting;
   std::string result;
+  bool told = false;  // A state has carried an instant action's end.
 };
 
 class Route {
@@ -70,7 +71,8 @@ class Route {
   [[nodiscard]] const Node& goal() const { return step_ == Step::kActing ? last_ : ahead_.front(); }
   bool end_step(const Facts& facts);
   bool traverse(const Pose& pose);
-  bool begin_step(const Facts& facts);
+  bool begin_step(const Facts& facts, bool was_idle);
+  void go_back();
   void end_action(Progress progress, const std::string& result);
   void note_end(Action action, Progress progress, const std::string& result);
   bool give_up(const std::string& why);  // Always true, since the step has ended.
@@ -87,8 +89,8 @@ class Route {
   Instant give_up_at_ = kNever;  // Once the task is done, but the node is not reached.
   Pose before_;                  // At the last call of advance().
   Instant rested_at_;
-  double moved_at_m_ = 0;  // Facts::commanded_m, when the position last changed or the order began.
-  bool gave_way_ = false;  // To a task of the robot's own, since its place was last checked.
+  double unseen_before_m_ = 0;    // What Facts::unseen_m has from before this order.
+  bool gave_way_ = false;         // To a task of the robot's own, since its place was last checked.
   std::deque<Traversed> behind_;  // Edges with a limit, whose last node the robot is still near.
   std::vector<Action> joining_;   // All that the last released node was ever given.
   std::string dead_end_;

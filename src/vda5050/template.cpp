@@ -10,8 +10,12 @@
 namespace leash::vda5050 {
 namespace {
 
+// `text` is UTF-8. Unicode's separators of lines and paragraphs count too.
 bool has_control(const std::string& text) {
-  return std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
+  const auto is_c1 = [](unsigned char a, unsigned char b) { return a == 0xc2 && b < 0xa0; };
+  return std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; }) ||
+         std::ranges::adjacent_find(text, is_c1) != text.end() ||
+         text.find("\u2028") != text.npos || text.find("\u2029") != text.npos;
 }
 
 }  // namespace

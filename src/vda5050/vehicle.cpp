@@ -9,10 +9,13 @@ namespace leash::vda5050 {
 namespace {
 
 constexpr std::size_t kIdsRemembered = 2 * kMaxActions;
-constexpr std::size_t kMostRefusals = 32;
-// Updates may come each second, and the log's syncs share the disk.
+constexpr std::size_t kMostRefusals = 32;  // For each topic.
+constexpr Duration kRestShowsWithin = 2s;
+// For messages that changed nothing. The log's syncs share the disk.
 constexpr Duration kSaveReplaysEvery = 5s;
-constexpr const char* kRetained = "the broker retained it, so its age is unknown; send it again";
+constexpr const char* kNoRest = "base_not_at_rest";  // Also the code of a halt.
+constexpr const char* kRetained =
+    "the broker retained it, so its age is unknown; send it again, with no retain flag";
 
 template <typename T>
 void keep_latest(std::deque<T>& list, T one, std::size_t most) {
@@ -23,27 +26,29 @@ void keep_latest(std::deque<T>& list, T one, std::size_t most) {
 }  // namespace
 
 void Vehicle::on_message(const Facts& facts, std::string_view topic, std::string_view text,
-                         bool retained) {
+                         Delivery delivery) {
   if (text.empty()) return;  // That is how a retained message is deleted.
   due_.state = true;
-  if (topic == "order") return on_order(facts, text, retained);
+  if (topic == "order") return on_order(facts, text, delivery);
   const auto actions = read_instant_actions(text, settings_);
   if (!actions) return refuse(actions.error());
   // Requests for a report would soon crowd the other messages out.
   const bool only_asks = std::ranges::all_of(
       *actions, [](const Action& one) { return one.type.ends_with("Request"); });
-  const char* old = only_asks ? (retained ? kRetained : nullptr)
-                              : why_old(topic, text, actions->front().timestamp, retained);
+  const char* old = only_asks
+                        ? (delivery == Delivery::kStored ? kRetained : nullptr)
+                        : why_old(facts.wall, topic, text, actions->front().timestamp, delivery);
   for (const Action& action : *actions) on_instant_action(facts.now, action, old);
 }
 
-const char* Vehicle::why_old(std::string_view topic, std::string_view text,
-                             const std::string& timestamp, bool retained) {
-  const bool is_replay = replays_.is_old(topic, text, timestamp);
+const char* Vehicle::why_old(WallTime now, std::string_view topic, std::string_view text,
+                             const std::string& timestamp, Delivery delivery) {
+  const bool is_replay = replays_.is_old(topic, text, timestamp, now);
   replays_changed_ = true;
-  if (retained) return kRetained;
+  if (delivery == Delivery::kStored) return kRetained;
+  if (delivery == Delivery::kFlagged && !is_recent(timestamp, now)) return kRetained;
   return is_replay ? "it came before, or is older than those that did; send it with a new headerId "
-                     "and timestamp"
+                     "and timestamp, and check both clocks"
                    : nullptr;
 }
 
@@ -57,10 +62,10 @@ void Vehicle::set_pause(bool paused) {
   robot_.set_pause(paused_ = paused);
 }
 
-void Vehicle::on_order(const Facts& facts, std::string_view text, bool retained) {
+void Vehicle::on_order(const Facts& facts, std::string_view text, Delivery delivery) {
   auto order = read_order(text, settings_);
   if (!order) return refuse(order.error());
-  const char* old = why_old("order", text, order->timestamp, retained);
+  const char* old = why_old(facts.wall, "order", text, order->timestamp, delivery);
   if (route_.holds(*order)) return;
   const auto refuse_for = [&](const char* why) { refuse(order->problem("orderError", why)); };
   if (old != nullptr) return refuse_for(old);
@@ -71,9 +76,10 @@ void Vehicle::on_order(const Facts& facts, std::string_view text, bool retained)
   if (auto problem = route_.check(*order, facts)) return refuse(*std::move(problem));
   if (is_new) {
     keep_latest(past_orders_, order->id, kIdsRemembered);
-    std::erase_if(instant_, [](const auto& one) { return one.progress != Progress::kRunning; });
+    std::erase_if(instant_, [](const auto& one) { return one.told; });
   }
-  refusals_.clear();
+  for (Refusal& one : refusals_) one.outdated = true;
+  save_replays();
   route_.take(*std::move(order), facts);
 }
 
@@ -99,7 +105,12 @@ void Vehicle::on_instant_action(Instant now, const Action& action, const char* w
   }
   if (!is_repeat) keep_latest(past_actions_, action, kIdsRemembered);
   std::erase_if(instant_, [&](const ActionState& one) { return one.action.id == action.id; });
-  keep_latest(instant_, {action, perform(now, action)}, kMaxActions);
+  if (instant_.size() == kMaxActions) {
+    const auto ended = std::ranges::find_if(
+        instant_, [](const ActionState& one) { return one.progress != Progress::kRunning; });
+    instant_.erase(ended == instant_.end() ? instant_.begin() : ended);
+  }
+  instant_.push_back({action, perform(now, action)});
 }
 
 Progress Vehicle::perform(Instant now, const Action& action) {
@@ -141,9 +152,19 @@ void Vehicle::refuse(const Action& action, std::string type, std::string why) {
 }
 
 void Vehicle::refuse(Problem problem) {
-  if (std::ranges::count(refusals_, problem) > 0) return;
+  const auto same = std::ranges::find(refusals_, problem, &Refusal::problem);
+  if (same != refusals_.end()) {
+    same->outdated = false;
+    return;
+  }
   robot_.warn("refused a message from the fleet manager: " + in_quotes(problem.description));
-  keep_latest(refusals_, std::move(problem), kMostRefusals);
+  const auto shares_topic = [&](const Refusal& one) {
+    return one.problem.references.at("topic") == problem.references.at("topic");
+  };
+  if (std::ranges::count_if(refusals_, shares_topic) == kMostRefusals) {
+    refusals_.erase(std::ranges::find_if(refusals_, shares_topic));
+  }
+  refusals_.push_back({std::move(problem)});
 }
 
 Vehicle::Due Vehicle::step(const Facts& facts) {
@@ -155,23 +176,30 @@ Vehicle::Due Vehicle::step(const Facts& facts) {
     save_replays();
     saves_replays_at_ = facts.now + kSaveReplaysEvery;
   }
-  const bool saved = robot_.has_saved_pause();
+  const bool saved = robot_.has_saved();
   if (saved) end_running("stopPause", Progress::kFinished);
   if (facts.rested_at > stops_from_) {
     if (saved) end_running("startPause", Progress::kFinished);
     route_.clear_if_cancelled();
     if (!route_.is_active()) end_running("cancelOrder", Progress::kFinished);
   }
+  unrested_since_ = facts.rested_at ? kNever : std::min(unrested_since_, facts.now);
+  std::erase_if(refusals_, [](const Refusal& one) { return one.outdated && one.told; });
   if (told_at_ && facts.now - *told_at_ < kLeastStateGap) return {};
   const std::tuple news(facts.rested_at.has_value(), is_manual(), problems(facts));
   due_.state |= std::exchange(told_, news) != news || !told_at_ ||
                 facts.now - *told_at_ >= settings_.state_every;
-  if (due_.state) told_at_ = facts.now;
+  if (due_.state) {
+    told_at_ = facts.now;
+    for (Refusal& one : refusals_) one.told = true;
+    for (ActionState& one : instant_) one.told = one.progress != Progress::kRunning;
+  }
   return std::exchange(due_, {});
 }
 
 std::vector<Problem> Vehicle::problems(const Facts& facts) const {
-  std::vector<Problem> all(refusals_.begin(), refusals_.end());
+  std::vector<Problem> all;
+  std::ranges::transform(refusals_, std::back_inserter(all), &Refusal::problem);
   if (auto dead_end = route_.dead_end()) all.push_back(*std::move(dead_end));
   // Some fleet managers take an error that names no order for the refusal of their last.
   const auto add = [&](Problem problem) {
@@ -179,6 +207,10 @@ std::vector<Problem> Vehicle::problems(const Facts& facts) const {
     all.push_back(std::move(problem));
   };
   if (facts.halt) add(*facts.halt);
+  if (std::max(unrested_since_, facts.driven_at) < facts.now - kRestShowsWithin &&
+      std::ranges::count(all, kNoRest, &Problem::type) == 0) {
+    add({kNoRest, "the robot is told to stand, but its base does not report that it is at rest"});
+  }
   if (facts.pose() == nullptr) {
     add({"positionUnknown",
          "the last frame is old, or its state does not begin with x, y and yaw"});

@@ -15,6 +15,12 @@ inline constexpr std::string_view kInstantActions[] = {"startPause", "stopPause"
                                                        "stateRequest", "factsheetRequest"};
 inline constexpr Duration kLeastStateGap = 100ms;
 
+enum class Delivery : std::uint8_t {
+  kLive,
+  kFlagged,  // It was sent to be retained: just now, or long ago to a broker that is bridged.
+  kStored,   // The broker had it before the connection.
+};
+
 class Vehicle {
  public:
   struct Due {
@@ -30,8 +36,9 @@ class Vehicle {
         paused_(paused),
         replays_(std::move(replays)) {}
 
-  // `topic` is the last level. `retained` messages were sent at some time before the connection.
-  void on_message(const Facts& facts, std::string_view topic, std::string_view text, bool retained);
+  // `topic` is the last level.
+  void on_message(const Facts& facts, std::string_view topic, std::string_view text,
+                  Delivery delivery);
   void on_connected() { due_ = {true, true}; }
   // Call it after each of those, after each new pose, and ten times a second. It says what to
   // publish now.
@@ -47,10 +54,16 @@ class Vehicle {
   [[nodiscard]] std::vector<Problem> problems(const Facts& facts) const;
 
  private:
-  void on_order(const Facts& facts, std::string_view text, bool retained);
+  struct Refusal {
+    Problem problem;
+    bool told = false;      // A state has carried it.
+    bool outdated = false;  // An order has been accepted since.
+  };
+
+  void on_order(const Facts& facts, std::string_view text, Delivery delivery);
   // Null if it is not.
-  const char* why_old(std::string_view topic, std::string_view text, const std::string& timestamp,
-                      bool retained);
+  const char* why_old(WallTime now, std::string_view topic, std::string_view text,
+                      const std::string& timestamp, Delivery delivery);
   void on_instant_action(Instant now, const Action& action, const char* why_old);
   void set_pause(bool paused);
   Progress perform(Instant now, const Action& action);
@@ -66,10 +79,11 @@ class Vehicle {
   bool replays_changed_ = true;
   Instant saves_replays_at_;
   std::deque<ActionState> instant_;
-  std::deque<Problem> refusals_;  // Until an order is accepted.
+  std::deque<Refusal> refusals_;
   std::deque<std::string> past_orders_;
   std::deque<Action> past_actions_;
   Instant stops_from_;  // The last pause or cancellation.
+  Instant unrested_since_ = kNever;
   Due due_;
   std::tuple<bool, bool, std::vector<Problem>> told_;
   std::optional<Instant> told_at_;

@@ -387,6 +387,21 @@ TEST_F(GuardTest, ASpeedLimitCutsAPlanOnlyAsItWouldPassIt) {
   EXPECT_EQ(cut.speed_limit_um_s, 90'000);
 }
 
+TEST_F(GuardTest, ARimLimitRefusesAndCutsATurnThatWasNotSlowedToIt) {
+  const auto rim = [](std::int32_t um_s) { return Senses{.rim = {um_s, 500'000}}; };
+  steps_ = Steps({0, 1'000'000});
+  tick(kAtRest);
+  Schedule turn = schedule(1);
+  turn.rim_um_s = 70'000;
+  give(turn);
+  EXPECT_EQ(peek(rim(29'999)).refused, Refusal::kSpeedLimit);
+  EXPECT_TRUE(tick(rim(30'000)).started);
+  EXPECT_EQ(peek(rim(59'999)).cut, Cut::kSpeedLimit);
+  EXPECT_EQ(tick(rim(60'000)).rim.um_s, 60'000);
+  EXPECT_EQ(peek(rim(69'999)).cut, Cut::kSpeedLimit);
+  EXPECT_EQ(peek(rim(70'000)).cut, Cut::kNone);
+}
+
 TEST_F(GuardTest, ASpeedLimitOfZeroStopsATurnOnTheSpot) {
   steps_ = Steps({0, 1'000'000});
   tick(kAtRest);

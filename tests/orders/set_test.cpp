@@ -201,5 +201,16 @@ TEST(Set, NoLiftEndsWhatWasImposedAfterItWasGivenWhateverRestarts) {
   EXPECT_GT(lifted, 100);
 }
 
+TEST(FullSet, MergesNoRestraintThatOnlyItsOwnerCanLift) {
+  Set full(1);
+  for (std::size_t i = 0; i < Set::kMostOwners; ++i) {
+    full.impose({Source::kOperator, Effect::kLimit, std::to_string(i)}, {500'000});
+  }
+  for (const bool paused : {true, false}) {
+    full.keep({Source::kFleetPause, Effect::kHold}, paused);
+    EXPECT_EQ(full.strictest().held, paused);
+  }
+}
+
 }  // namespace
 }  // namespace leash::orders

@@ -130,7 +130,8 @@ guard::Senses TestRobot::sense() {
           .speed_limit_um_s = speed_limit_um_s,
           .only_held = only_held,
           .pins = pins,
-          .takes_renewals = takes_renewals};
+          .takes_renewals = takes_renewals,
+          .rim = rim};
 }
 
 void TestRobot::tick() {

@@ -74,6 +74,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   bool local_stop = false;
   bool only_held = false;
   std::int32_t speed_limit_um_s = guard::kNoSpeedLimit;
+  guard::RimLimit rim;
   std::uint32_t pins = 0;
   bool reports_rest = true;  // False: the base seems to move, even when it does not.
   bool orders_blocked = false;

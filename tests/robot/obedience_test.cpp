@@ -112,5 +112,25 @@ TEST(Whereabouts, GrowByWhatWasCommandedSinceThePositionUntilThatIsTooOld) {
   EXPECT_FALSE(robot.fix(now));
 }
 
+TEST(Whereabouts, GrowWhileThePositionIsStuckButNotWhileTheRobotOnlyShuffles) {
+  Instant now(10s);
+  Whereabouts robot;
+  const auto drive = [&](Velocity velocity, int ticks, double seen_x) {
+    for (int tick = 0; tick < ticks; ++tick) {
+      robot.on_position(now, now, orders::Position{seen_x + 0.05 * (tick % 3), 0});
+      robot.on_tick(now += kTickPeriod, {.command = guard::Command{.velocity = velocity}});
+    }
+  };
+  for (int leg = 0; leg < 20; ++leg) drive({leg % 2 == 0 ? 500'000 : -500'000, 0}, 15, 0);
+  drive({100'000, 1'500'000}, 1000, 0);
+  EXPECT_EQ(robot.unseen_m(), 0);
+  drive({1'000'000, 0}, 150, 5);
+  EXPECT_NEAR(robot.unseen_m(), 3, 1e-6);
+  drive({}, 500, 5);
+  EXPECT_NEAR(robot.fix(now).value().radius_m, 3, 1e-6);
+  drive({}, 1, 8);
+  EXPECT_EQ(robot.fix(now).value().radius_m, 0);
+}
+
 }  // namespace
 }  // namespace leash::robot

@@ -575,6 +575,144 @@ TEST_F(VehicleTest, AnUpdateRepeatsNoActionAndNoActionsId) {
   EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
 }
 
+TEST_F(VehicleTest, AnUpdatesActionWaitsUntilTheRobotIsBackAtItsNode) {
+  send(line("a", 0, 0, 1, 2));
+  move_to(10);
+  move_to(11.8);
+  Json update = line("a", 1, 1, 1, 2);
+  update["nodes"][0]["actions"] += pick("p");
+  send(update);
+  EXPECT_EQ(task(), "drive to n1 at x=10 y=0");
+  EXPECT_EQ(actions(), "WAITING");
+  send(line("a", 2, 1, 2, 2));
+  move_to(10.3);
+  EXPECT_EQ(actions(), "RUNNING");
+  say_done();
+  wait();
+  EXPECT_EQ(task(), "drive to n2 at x=20 y=0");
+}
+
+TEST(Vehicle, NoUpdateOutlivesAParkThoughTheOrderHasNoHorizon) {
+  for (const int end : {0, 1}) {
+    Floor floor;
+    floor.send(line("a", 0, 0, end, end));
+    floor.move_to(10 * end);
+    ASSERT_TRUE(floor.tasks.replace({TaskId{100}}));
+    floor.wait();
+    floor.send(line("a", 1, end, 2, 2));
+    EXPECT_EQ(floor.task(), "");
+    EXPECT_THAT(floor.state["errors"].dump(), HasSubstr("parked"));
+    floor.send(instant("cancelOrder", "c"));
+    floor.send(line("b", 0, end, end, end));
+    floor.send(line("b", 1, end, 2, 2));
+    EXPECT_NE(floor.task(), "");
+  }
+}
+
+TEST_F(VehicleTest, AnActionBeginsOnlyOnceARestartWouldKnowItsOrder) {
+  Json order = line("a", 0, 0, 0, 0);
+  order["nodes"][0]["actions"] += pick("p");
+  disk_works = false;
+  hear("order", order.dump());
+  EXPECT_EQ(task(), "");
+  disk_works = true;
+  wait();
+  EXPECT_EQ(actions(), "RUNNING");
+  Floor restarted("", replays);
+  restarted.hear("order", order.dump());
+  EXPECT_EQ(restarted.task(), "");
+}
+
+TEST(Vehicle, NoRunOfOldMessagesEndsAPause) {
+  const auto message = [](int number) {
+    Json one = instant(number % 2 == 0 ? "startPause" : "stopPause", std::to_string(number));
+    one["timestamp"] = fmt::format("1970-01-01T01:{:02}:00.00Z", number);
+    return one;
+  };
+  Floor before;
+  for (int number = 0; number <= 40; ++number) before.send(message(number));
+  for (const std::string& saved : {before.replays, std::string("{")}) {
+    Floor after("", saved);
+    for (int number = 0; number <= 40; ++number) {
+      after.send(message(number));
+      EXPECT_TRUE(after.paused) << number;
+    }
+    Json go_on = instant("stopPause", "new");
+    go_on["timestamp"] = "1970-01-01T00:00:03.00Z";  // Its clock was set back, to the robot's.
+    after.send(go_on);
+    EXPECT_FALSE(after.paused);
+  }
+}
+
+TEST_F(VehicleTest, NoOrderClearsAResultThatNoStateHasCarried) {
+  vehicle.on_message(facts, "instantActions", instant("stateRequest", "s").dump(), Delivery::kLive);
+  vehicle.on_message(facts, "order", line("far", 0, 5, 5, 5).dump(), Delivery::kLive);
+  send(line("a", 0, 0, 1, 1));
+  EXPECT_EQ(actions(), "FINISHED");
+  EXPECT_EQ(errors(), "noRouteError");
+  wait();
+  EXPECT_EQ(errors(), "");
+}
+
+TEST_F(VehicleTest, InstantActionsCrowdOutNeitherAnOrdersRefusalNorOneThatRuns) {
+  send(line("far", 0, 5, 5, 5));
+  disk_works = false;
+  send(instant("startPause", "p"));
+  Json many = with_header({{"actions", Json::array()}});
+  for (std::size_t i = 0; i < kMaxActions; ++i)
+    many["actions"] += action("beep", std::to_string(i));
+  send(many);
+  EXPECT_THAT(errors(), HasSubstr("noRouteError"));
+  EXPECT_EQ(state["actionStates"][0]["actionStatus"], "RUNNING");
+}
+
+TEST_F(VehicleTest, TheTasksOfLongIdsHaveDifferentNames) {
+  Json order = line(std::string(200, 'a'), 0, 0, 0, 0);
+  order["nodes"][0]["actions"] = {pick("p"), pick("q")};
+  send(order);
+  const std::string first = tasks.head().task->name;
+  say_done();
+  wait();
+  EXPECT_NE(tasks.head().task->name, first);
+}
+
+TEST_F(VehicleTest, NoControlCharacterOfUnicodeReachesTheModel) {
+  Json order = line("a", 0, 0, 0, 0);
+  for (const char* load : {"\u0085", "\u009b", "\u2028", "\u2029", "\u00a0\u0105"}) {
+    EXPECT_EQ(task(), "");
+    order["nodes"][0]["actions"] = Json::array({pick("p", load)});
+    send(order);
+  }
+  EXPECT_NE(task(), "");
+}
+
+TEST(Factsheet, TellsASteeredRobotFromADifferentialOne) {
+  Settings settings = settings_from(kTable).value();
+  EXPECT_THAT(Reports(settings).factsheet({}).text, HasSubstr("DIFF"));
+  settings.limits.min_radius_um = 1'500'000;
+  EXPECT_THAT(Reports(settings).factsheet({}).text, HasSubstr("THREEWHEEL"));
+}
+
+TEST_F(VehicleTest, ABaseThatIsToldToStandButReportsNoRestIsAnError) {
+  rests = false;
+  for (int i = 0; i < 30; ++i, wait()) facts.driven_at = facts.now;
+  EXPECT_EQ(errors(), "");
+  wait_for(3s);
+  EXPECT_EQ(errors(), "base_not_at_rest");
+  rests = true;
+  wait();
+  EXPECT_EQ(errors(), "");
+}
+
+TEST_F(VehicleTest, ABatterysReadingLapses) {
+  facts.last_battery = {facts.now, 90, true};
+  wait_for(59s);
+  EXPECT_EQ(state["batteryState"], R"({"batteryCharge": 90, "charging": true})"_json);
+  wait_for(3s);
+  EXPECT_EQ(state["batteryState"], R"({"batteryCharge": 0, "charging": false})"_json);
+  EXPECT_EQ(column(state["information"], "infoType"), "batteryUnknown");
+}
+
 TEST_F(VehicleTest, StateLeavesEachSecondAndAtEachChange) {
   int states = 0;
   for (int i = 0; i < 30; ++i, states += due.state ? 1 : 0) wait();

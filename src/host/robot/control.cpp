@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kFirstFrameWait = 200ms;
 constexpr Duration kSilenceWorthAWord = 2s;
+constexpr Duration kWaitWorthAWord = 3s;
 constexpr double kMostMbitS = 100'000;
 constexpr double kLightest = 1e-9;  // Within a float, where 0 would ask for the key's whole weight.
 constexpr double kHeaviest = 1e9;   // Over any key's weight, and within a float.
@@ -64,6 +65,7 @@ void Control::enter(const Event& event) {
   }
   const std::optional<robot::Fix> fix = whereabouts_.fix(board_.now());
   robot_->set_fix(fix);
+  if (options_.on_unseen) options_.on_unseen(whereabouts_.unseen_m());
   if (obedience_) obedience_->on_fix(board_.now(), fix);
   event(board_.now(), *robot_);
   if (options_.tracker != nullptr)
@@ -294,8 +296,10 @@ void Control::tell_status(Instant now) {
   }
   robot_->set_note(shutting_down_ ? "" : note);
   if (options_.standing) robot_->set_restraints(options_.standing(false));
-  const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
-  const std::tuple news(status.epoch, status.motion, status.hindrance);
+  RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
+  waits_since_ = status.motion == wire::WAITING ? std::min(waits_since_, now) : kNever;
+  if (waits_since_ < now - kWaitWorthAWord) status.relay_cause = pilot.logged_hindrance();
+  const std::tuple news(status.epoch, status.motion, status.hindrance, status.relay_cause);
   if (std::exchange(told_, news) != news) options_.on_status(status);
 }
 

@@ -32,6 +32,8 @@ struct RobotStatus {
   wire::Motion motion = wire::PARKED;
   log::Hindrance::Reason hindrance = log::Hindrance::NONE;  // The robot's own.
   std::string_view note;                                    // As in wire::Telemetry.
+  // Why no plans come, once the robot has waited a few seconds for one.
+  log::Hindrance::Reason relay_cause = log::Hindrance::NONE;
 };
 
 struct RobotOptions {
@@ -53,9 +55,10 @@ struct RobotOptions {
   std::function<std::string()> inherited;                  // As in Restraints.
   std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.
   std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
-  std::function<void(log::Image)> keep_image;              // Of each admitted plan.
-  Recorder::Film film;                                     // Each frame.
-  Recorder::OnHalt on_halt;                                // That is worth a clip.
+  std::function<void(double)> on_unseen;       // Whereabouts::unseen_m(), at each event.
+  std::function<void(log::Image)> keep_image;  // Of each admitted plan.
+  Recorder::Film film;                         // Each frame.
+  Recorder::OnHalt on_halt;                    // That is worth a clip.
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
@@ -144,7 +147,9 @@ class Control final : public wire::Node, private robot::PilotPorts {
   Cameras cameras_;
   FrameEncoder encoder_{options_.pixels};
   Recorder recorder_{options_.keep_image, options_.film, options_.on_halt};
-  std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
+  std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason, log::Hindrance::Reason>>
+      told_;
+  Instant waits_since_ = kNever;  // For a plan.
   Tasks tasks_;
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.
   bool shutting_down_ = false;

@@ -163,6 +163,11 @@ void DeployedRobot::begin_order() {
   follow_tasks();
 }
 
+void DeployedRobot::reopen_order() {
+  host_.tasks().reopen_order();
+  follow_tasks();
+}
+
 void DeployedRobot::finish_step(std::string reason) {
   if (host_.tasks().finish_step(std::move(reason))) follow_tasks();
 }
@@ -256,6 +261,7 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
+  options.on_unseen = [this](double metres) { unseen_m_ = metres; };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   if (config.custody.clips.disk_bytes > 0) {
     options.film = [this](retention::Shot shot) { custodian_.film(std::move(shot)); };
@@ -297,6 +303,7 @@ void DeployedRobot::on_status(const RobotStatus& status) {
   }
   motion_ = status.motion;
   hindrance_ = status.hindrance;
+  relay_cause_ = status.relay_cause;
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
   if (std::exchange(told_halt_, halt) == halt || ending_) return;
   if (halt == log::Hindrance::NONE) return voice_.inform("no longer halted");

@@ -66,6 +66,7 @@ class DeployedRobot {
   TaskId insert_task(Task task) { return add(std::move(task), &Tasks::insert); }
   TaskId follow_task(Task task) { return add(std::move(task), &Tasks::follow); }
   void begin_order();
+  void reopen_order();
   void finish_step(std::string reason);
   void end_order(const std::string& reason);
   bool cancel_task(TaskId id);
@@ -104,6 +105,9 @@ class DeployedRobot {
 
   [[nodiscard]] wire::Motion motion() const { return motion_; }
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
+  [[nodiscard]] log::Hindrance::Reason relay_cause() const { return relay_cause_; }
+  // As in Whereabouts.
+  [[nodiscard]] double unseen_m() const { return unseen_m_; }
 
  private:
   RobotOptions with_hooks(const RobotConfig& config);
@@ -137,6 +141,8 @@ class DeployedRobot {
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
+  std::atomic<log::Hindrance::Reason> relay_cause_ = log::Hindrance::NONE;
+  std::atomic<double> unseen_m_ = 0;
   log::Hindrance::Reason told_halt_ = log::Hindrance::NONE;
   std::shared_ptr<io::Disk> disk_;
   std::unique_ptr<io::Socket> socket_;

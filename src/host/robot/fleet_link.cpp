@@ -20,19 +20,36 @@ namespace {
 
 orders::Key fleet_pause() { return {orders::Source::kFleetPause, orders::Effect::kHold}; }
 
+bool is_fleet_pause(const orders::Restraint& one) {
+  return one.key.source == orders::Source::kFleetPause;
+}
+
 bool has_fleet_pause(Restraints& restraints) {
   bool found = false;
-  restraints.change([&](const orders::Set& set) { found = set.find(fleet_pause()) != nullptr; });
+  restraints.change(
+      [&](const orders::Set& set) { found = std::ranges::any_of(set.all(), is_fleet_pause); });
   return found;
 }
 
+// Whoever its owner is, since a saved pause may have one.
+void end_fleet_pause(orders::Set& set) {
+  for (const orders::Restraint& one : std::vector(set.all())) {
+    if (is_fleet_pause(one)) set.withdraw(one.key);
+  }
+}
+
+// A base that gets no commands is no longer known to be at rest.
+constexpr Duration kRestLasts = 1s;
+// A charge that is reckoned from the voltage can be this far over 100.
+constexpr double kChargeErrsByPercent = 10;
 constexpr const char* kReplaysFile = "vda5050_messages.json";
 
 vda5050::Replays load_replays(Restraints& restraints, const Voice& voice) {
   vda5050::Replays replays;
   if (const Result<> loaded = replays.load(restraints.open_note(kReplaysFile)); !loaded) {
     voice.warn(fmt::format(
-        "{} cannot be read, so the fleet manager must send its first order and action twice: {}",
+        "{} cannot be read, so the first order and instant action must be dated within 5 s of the "
+        "robot's clock: {}",
         kReplaysFile, loaded.error().message));
   }
   return replays;
@@ -92,20 +109,30 @@ class FleetLink::Running final : vda5050::Robot {
     vda5050::Facts facts = sensed_;
     lock.unlock();
     facts.now = clock_.now();
+    facts.wall = clock_.wall();
     facts.rested_at = robot_.base().rested_at();
-    facts.commanded_m = robot_.base().commanded_m();
+    if (facts.rested_at < facts.now - kRestLasts) facts.rested_at.reset();
+    facts.driven_at = robot_.base().driven_at();
+    facts.unseen_m = robot_.unseen_m();
     facts.halt = halt();
     return facts;
   }
 
   std::optional<vda5050::Problem> halt() {
     std::vector<std::string> others;
+    bool has_zero_limit = false;
     robot_.restraints().change([&](const orders::Set& set) {
       for (const orders::Restraint& one : set.all()) {
-        if (one.terms.um_s == 0 && one.key != fleet_pause()) others.push_back(one.describe());
+        const bool is_own = is_fleet_pause(one) || one.key.source == orders::Source::kNoPosition;
+        if (one.terms.um_s != 0 || is_own) continue;
+        others.push_back(one.describe());
+        has_zero_limit |= one.key.effect == orders::Effect::kLimit;
       }
     });
-    const log::Hindrance::Reason reason = robot_.hindrance();
+    log::Hindrance::Reason reason = robot_.hindrance();
+    if (reason == log::Hindrance::NONE) reason = robot_.relay_cause();
+    if (reason == log::Hindrance::ZERO_SPEED_LIMIT && !has_zero_limit)
+      reason = log::Hindrance::NONE;
     if (reason != log::Hindrance::NONE && reason != log::Hindrance::HELD) {
       return {{log::code_of(reason),
                std::string(log::describe(reason)),
@@ -121,17 +148,20 @@ class FleetLink::Running final : vda5050::Robot {
     return reports_.connection(clock_.wall(), state);
   }
 
-  void on_subscribed() {
-    voice_.inform(fmt::format("takes VDA 5050 orders from {}", settings_.broker.url));
+  void on_subscribed(bool has_mqtt_5) {
+    voice_.inform(fmt::format(
+        "takes VDA 5050 orders from {}{}", settings_.broker.url,
+        has_mqtt_5 ? ""
+                   : ", which has no MQTT 5, so no broker that is bridged to it may retain any"));
     trouble_.clear();
     const std::lock_guard lock(mutex_);
     vehicle_.on_connected();
   }
 
-  void on_message(std::string_view topic, std::string_view text, bool retained) {
+  void on_message(std::string_view topic, std::string_view text, vda5050::Delivery delivery) {
     {
       const std::lock_guard lock(mutex_);
-      vehicle_.on_message(facts(), topic, text, retained);
+      vehicle_.on_message(facts(), topic, text, delivery);
     }
     step();  // Here too, so that no flood of messages keeps the route from being followed.
   }
@@ -143,6 +173,7 @@ class FleetLink::Running final : vda5050::Robot {
   }
 
   void begin_order() override { robot_.begin_order(); }
+  void reopen_order() override { robot_.reopen_order(); }
   TaskId follow(std::string name, std::string instruction) override {
     return robot_.follow_task({.instruction = std::move(instruction), .name = std::move(name)});
   }
@@ -157,20 +188,25 @@ class FleetLink::Running final : vda5050::Robot {
   void warn(const std::string& sentence) override { warnings_.say(clock_.now(), sentence); }
 
   void set_pause(bool paused) override {
-    robot_.restraints().change([&](orders::Set& set) { set.keep(fleet_pause(), paused); });
-    pause_receipt_ = robot_.restraints().ask_for_receipt();
+    robot_.restraints().change(
+        [&](orders::Set& set) { paused ? set.keep(fleet_pause(), true) : end_fleet_pause(set); });
+    receipt_ = robot_.restraints().ask_for_receipt();
   }
-  bool has_saved_pause() override { return robot_.restraints().has_saved(pause_receipt_); }
   void save_replays(std::string text) override {
     robot_.restraints().set_note(kReplaysFile, std::move(text));
+    receipt_ = robot_.restraints().ask_for_receipt();
   }
+  bool has_saved() override { return robot_.restraints().has_saved(receipt_); }
 
+  // The standard measures a speed at the vehicle's fastest point. Its axle may be at either end.
   void set_limit(const vda5050::Edge& edge) override {
     const orders::Terms terms{.um_s = Restraints::to_limit_um_s(edge.max_m_s.value_or(0)),
-                              .about = "for edge " + in_quotes(edge.id)};
+                              .about = "for edge " + in_quotes(edge.id),
+                              .reach_um = static_cast<std::int32_t>(
+                                  1e6 * std::hypot(settings_.length_m, settings_.width_m / 2))};
     robot_.restraints().change([&](orders::Set& set) {
-      set.keep({orders::Source::kFleetEdge, orders::Effect::kLimit}, edge.max_m_s.has_value(),
-               terms);
+      set.keep({orders::Source::kFleetEdge, orders::Effect::kLimit}, edge.max_m_s > 0, terms);
+      set.keep({orders::Source::kNoPosition, orders::Effect::kLimit}, edge.max_m_s == 0);
     });
   }
 
@@ -183,7 +219,7 @@ class FleetLink::Running final : vda5050::Robot {
   bool has_news_ = false;
   std::condition_variable_any news_;
   std::mutex mutex_;  // Guards the next four.
-  Restraints::Receipt pause_receipt_ = 0;
+  Restraints::Receipt receipt_ = 0;
   io::Warnings warnings_{voice_.warn};
   vda5050::Vehicle vehicle_;
   vda5050::Reports reports_{settings_};
@@ -198,7 +234,7 @@ FleetLink::FleetLink(const std::optional<vda5050::Settings>& settings, DeployedR
     const SignalsBlocked blocked;
     running_ = std::make_unique<Running>(*settings, robot, voice);
   } else if (has_fleet_pause(robot.restraints())) {
-    robot.restraints().change([](orders::Set& set) { set.withdraw(fleet_pause()); });
+    robot.restraints().change(end_fleet_pause);
     voice.warn("the fleet manager's pause has ended, since the config has no [vda5050]");
   }
 }
@@ -226,10 +262,10 @@ void FleetLink::on_pose(Instant measured, std::span<const float> state) {
 
 void FleetLink::set_battery(double percent, bool charging) {
   if (!running_) return;
-  running_->sense([&](vda5050::Facts& facts) {
-    facts.battery.reset();
-    if (percent >= 0 && percent <= 100) facts.battery = {percent, charging};
-  });
+  vda5050::Battery battery{.seen = io::system_clock().now(), .charging = charging};
+  const double clamped = std::clamp(percent, 0.0, 100.0);
+  if (percent >= 0 && percent - clamped <= kChargeErrsByPercent) battery.percent = clamped;
+  running_->sense([&](vda5050::Facts& facts) { facts.last_battery = battery; });
 }
 
 }  // namespace leash::host

@@ -21,7 +21,7 @@ class FleetLink {
   ~FleetLink();
 
   void on_pose(Instant measured, std::span<const float> state);
-  // Outside 0 to 100, the charge is not known.
+  // As in Robot.
   void set_battery(double percent, bool charging);
   // The vehicle goes offline for good. Only this call waits, as Broker::close() does. Call it once.
   void close();

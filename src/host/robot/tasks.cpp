@@ -50,8 +50,8 @@ Result<> Tasks::replace(Task task) {
   const std::lock_guard lock(mutex_);
   drop_all("another task replaced it");
   ++cuts_;
-  orders_.over = task.instruction.empty() ? "the robot's software parked the robot"
-                                          : "another task replaced it";
+  orders_.over = replaced_ = task.instruction.empty() ? "the robot's software parked the robot"
+                                                      : "another task replaced it";
   route_broken_ = !checked && !task.instruction.empty();
   if (!task.instruction.empty()) return add(std::move(task), checked, true, "the robot parks");
   end({task.id, TaskState::kDone, "an empty instruction only parks the robot", task.name});
@@ -76,10 +76,20 @@ Result<> Tasks::insert(Task task) {
 
 void Tasks::begin_order() {
   const std::lock_guard lock(mutex_);
-  if (open_.empty()) {
+  replaced_.reset();
+  give_robot_to_order();
+}
+
+void Tasks::reopen_order() {
+  const std::lock_guard lock(mutex_);
+  give_robot_to_order();
+}
+
+void Tasks::give_robot_to_order() {
+  if (open_.empty() && !replaced_) {
     orders_ = {orders_.begun + 1, std::nullopt};
   } else {
-    orders_.over = "the robot is on a task from its own software";
+    orders_.over = replaced_.value_or("the robot is on a task from its own software");
   }
 }
 

@@ -88,6 +88,8 @@ class Tasks {
   // replace() or cancels that step, so that no step outlives a park. It is over at once if the
   // robot has a task already.
   void begin_order();
+  // The same for an order that had finished, which stays over if anyone has called replace() since.
+  void reopen_order();
   // The last step, if it is open, ends as done, and this takes its place.
   Result<> follow(Task step);
   // Wherever it is in the queue. These two are true if it was open.
@@ -111,6 +113,7 @@ class Tasks {
 
  private:
   [[nodiscard]] Result<> check_room(const Task& task) const;
+  void give_robot_to_order();
   Result<> add(Task task, const Result<>& checked, bool first, std::string_view if_refused);
   void remove(const List::iterator& task, TaskState state, std::string reason);
   bool take_out(TaskId id, TaskState state, std::string reason);
@@ -125,6 +128,7 @@ class Tasks {
   std::atomic<std::uint64_t> cuts_ = 0;
   std::size_t goal_bytes_ = 0;
   FleetOrders orders_;
+  std::optional<std::string> replaced_;  // How, since begin_order().
   TaskId step_{};
   bool route_broken_ = false;
   bool closed_ = false;

@@ -235,7 +235,9 @@ std::string describe_model(const Schedule& schedule) {
   }
   const std::string slowed =
       schedule.slowed() > 0
-          ? fmt::format(", slowed by the relay to {:.5g}% of its pace", 100 / schedule.slowed())
+          ? fmt::format(", slowed {} to {:.5g}% of its pace",
+                        schedule.slowed_for_edge() > 0 ? "for an edge's maxSpeed" : "by the relay",
+                        100 / schedule.slowed())
           : "";
   return fmt::format("{} ({}) on {}{}", printable(schedule.model_version()), how,
                      printable(schedule.server()), slowed);

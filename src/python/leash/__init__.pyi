@@ -194,7 +194,7 @@ class Robot:
     def set_radio(self, cell: str, mbit_s: float = 0) -> None:
         """Its radio cell and bit rate, if this computer has no Wi-Fi card to tell them."""
     def set_battery(self, percent: float, charging: bool = False) -> None:
-        """For the fleet manager of the config's [vda5050]."""
+        """For the fleet manager of the config's [vda5050]. A reading lasts a minute."""
     def set_local_stop(self, stop: bool) -> None:
         """Brakes from the next tick until it is released."""
     def set_hold(self, hold: bool) -> None:

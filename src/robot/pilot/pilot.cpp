@@ -10,6 +10,7 @@
 #include "log/hindrance.h"
 #include "robot/pilot/early_start.h"
 #include "robot/pilot/records.h"
+#include "robot/pilot/rim.h"
 #include "wire/done.h"
 #include "wire/network.h"
 #include "wire/transport/channel.h"
@@ -182,6 +183,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   last_tick_ = report.tick;
   reported_at_ = now;
   slack_ = report.slack;
+  rim_ = report.rim;
   wheels_behind_ = report.wheels_behind;
   takes_renewals_ = report.takes_renewals;
   tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{},
@@ -290,6 +292,7 @@ void Pilot::add_schedule(Instant now, Tick first) {
                                 candidate_->captured, first, forecast_.at(first - 1, epoch()),
                                 ceiling, leaving);
   };
+  keep_to_rim([&] { return std::array{make(margins), make({slack_})}; });
   const std::optional<guard::Schedule> careful = make(margins);
   if (!careful) return;
   Start start{*careful};
@@ -304,10 +307,28 @@ void Pilot::add_schedule(Instant now, Tick first) {
   syncing_.push_back(start);
 }
 
+// A plan that is slow enough only brakes, so a few tries do. The Guard cuts one that still is not.
+void Pilot::keep_to_rim(const auto& make_schedules) {
+  constexpr int kMostTries = 30;
+  if (rim_.um_s == guard::kNoSpeedLimit) return;
+  double times = slowing_for(rim_, candidate_->plan, settings_.limits.expire_after);
+  for (int tries = 0; tries < kMostTries; ++tries, times = 1.25) {
+    if (times > 1) candidate_->plan = slowed(std::move(candidate_->plan), times);
+    candidate_->slowed_for_rim *= times;
+    const auto is_too_fast = [&](const auto& made) { return made && overshoots(rim_, *made); };
+    if (std::ranges::none_of(make_schedules(), is_too_fast)) return;
+  }
+}
+
 void Pilot::log_schedule(Instant now, guard::Schedule& schedule) {
   schedule.id = guard::ScheduleId{++schedules_};
   schedule.pins = pins_;
-  fill(*feed_.add(current_tick(now)).mutable_schedule(), schedule, candidate_->plan, relay_);
+  if (!overshoots(rim_, schedule)) schedule.rim_um_s = rim_.um_s;
+  log::Schedule& record = *feed_.add(current_tick(now)).mutable_schedule();
+  fill(record, schedule, candidate_->plan, relay_);
+  if (const double times = candidate_->slowed_for_rim; times > 1) {
+    record.set_slowed_for_edge(static_cast<float>(times));
+  }
 }
 
 Tick Pilot::current_tick(Instant now) const {

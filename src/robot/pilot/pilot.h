@@ -128,6 +128,8 @@ class Pilot {
   [[nodiscard]] const Pin& pin() const { return pin_; }
   // How many instructions before it still count.
   [[nodiscard]] std::uint32_t chained() const { return gate_.chained(); }
+  // Its own, or else the relay's.
+  [[nodiscard]] log::Hindrance::Reason logged_hindrance() const { return logged_hindrance_; }
   [[nodiscard]] std::int32_t speed_limit_um_s() const { return ceiling_.limit_um_s(); }
   // Rises whenever the robot's own software gives it cause to want a new plan at once.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
@@ -154,6 +156,7 @@ class Pilot {
   struct Candidate {
     wire::Plan plan;
     Instant captured;
+    double slowed_for_rim = 1;
     bool syncing = false;
     std::optional<Tick> first_tick;  // Of the schedule that the Guard was given.
     guard::Refusal if_too_late = guard::Refusal::kTooOld;  // What to blame if no tick is left.
@@ -179,6 +182,7 @@ class Pilot {
 
   void begin_instruction(Instant now, std::string text, std::string goal_image,
                          std::uint32_t chained);
+  void keep_to_rim(const auto& make_schedules);
   void follow_speed_limit(Instant now, const guard::Report& report);
   void advance(Instant now);
   void schedule_candidate(Instant now);
@@ -215,6 +219,7 @@ class Pilot {
   std::uint32_t instructions_ = 0;
   std::uint64_t changes_ = 0;
   SpeedCeiling ceiling_;
+  guard::RimLimit rim_;
   std::int32_t logged_speed_limit_um_s_ = guard::kNoSpeedLimit;
   std::uint64_t schedules_ = 0;
   std::optional<Candidate> candidate_;

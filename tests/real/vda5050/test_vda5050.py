@@ -249,3 +249,44 @@ def test_nor_does_a_child_that_was_forked_during_the_dial_hide_a_death(site):
     child = robot.do(FORK)
     slow_dial.unlink()
     assert is_mourned_at_once(manager, robot, child)
+
+
+def test_no_corner_passes_an_edges_speed_and_the_log_still_explains_each_tick(site):
+    site.server(Kserve(slow(0.03, steady(0.3, 1.2))).url, slots=2)
+    manager = FleetManager(site)
+    robot = site.robot(task="", rest=manager.table())
+    manager.locates()
+    order = line("a", [0, 9])
+    order["edges"][0]["maxSpeed"] = 0.2
+    manager.assign(order)
+    assert wait_for(lambda: sum(w > 0 for _, _, w, *_ in robot.ticks()) > 50, PATIENCE_S)
+    assert 0.19 < max(abs(v) + abs(w) * 1.118 for _, v, w, *_ in robot.ticks()) < 0.201
+    assert robot.exit() == 0
+    assert "for an edge's maxSpeed" in site.leash("log", "show", robot.log).stdout
+    assert site.leash("audit", robot.log).returncode == 0
+
+
+def test_the_manager_is_told_what_keeps_the_robot_still(site):
+    manager, robot = start(site)
+    for percent, charge in ("101", 100), ("math.nan", 0):
+        robot.do(f"robot.set_battery({percent}, charging=True)")
+        wanted = {"batteryCharge": charge, "charging": True}
+        manager.state(lambda state: state["batteryState"] == wanted)
+    manager.assign(line("a", [0, 900]))
+    robot.drives()
+    robot.do("sound, camera = camera, lambda captured: robot.add_frame(captured, jpeg, [])")
+    manager.sees_error("positionUnknown")
+    assert "zero_speed_limit" not in str(manager.state(lambda state: not state["driving"]))
+    assert "position" in robot.do("robot.restraints()")[0]
+    robot.do("camera = sound")
+    robot.drives()
+    site.relays[0].kill()
+    manager.sees_error("no_relay")
+
+
+def test_a_position_that_is_stuck_but_for_its_noise_ends_the_order(site):
+    manager, robot = start(site)
+    robot.do("camera = lambda at: robot.add_frame(at, jpeg, [random.gauss(0, 0.01), y, yaw, v, w])")
+    manager.assign(line("a", [0, 900]))
+    state = manager.state(lambda state: "orderStuck" in str(state) or robot.do("x") > 4)
+    assert "localiser" in str(state) and robot.do("x") > 1

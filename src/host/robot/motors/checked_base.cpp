@@ -33,6 +33,7 @@ guard::Senses CheckedBase::sense() {
   seen_at_rest_ = senses.base_at_rest ? clock_.now() : kNever;
   const Restraints::InForce restraints = restraints_.take();
   senses.speed_limit_um_s = restraints.limit_um_s;
+  senses.rim = restraints.rim;
   senses.pins = pins_;
   const bool overran = overran_.is_set();
   log::Reasons stops = senses.local_stop ? log::as_set(base_.stop_reason()) : 0;
@@ -70,9 +71,7 @@ guard::Senses CheckedBase::sense() {
 void CheckedBase::send(const guard::Command& command) {
   base_.send(command);
   rested_at_ = command.velocity == Velocity{} ? seen_at_rest_ : kNever;
-  if (!command.between_ticks) {
-    commanded_m_ += std::abs(command.velocity.linear_um_s / 1e6) * to_seconds(kTickPeriod);
-  }
+  if (command.velocity != Velocity{}) driven_at_ = clock_.now();
   if (!command.between_ticks) check_.on_command(clock_.now(), command.velocity, command.source);
 }
 

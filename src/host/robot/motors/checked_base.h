@@ -29,8 +29,8 @@ class CheckedBase final : public MotorBase {
   bool take_timed_stop(robot::TimedStop& stop) { return timed_stops_.pop(stop); }
   // Counts a change of the models that may plan. From any thread.
   std::uint32_t add_pin() { return ++pins_; }
-  // How far its commands have asked it to drive in all. From any thread.
-  [[nodiscard]] double commanded_m() const { return commanded_m_; }
+  // When it last had a command that was not zero. From any thread.
+  [[nodiscard]] Instant driven_at() const { return driven_at_; }
   // When the last command was decided, if it was zero and the base at rest. From any thread.
   [[nodiscard]] std::optional<Instant> rested_at() const {
     const Instant time = rested_at_;
@@ -62,7 +62,7 @@ class CheckedBase final : public MotorBase {
   std::atomic<std::uint32_t> pins_ = 0;
   Instant seen_at_rest_ = kNever;  // By the last sense().
   std::atomic<Instant> rested_at_ = kNever;
-  std::atomic<double> commanded_m_ = 0;
+  std::atomic<Instant> driven_at_ = Instant::min();
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
   boost::lockfree::spsc_queue<robot::TimedStop, boost::lockfree::capacity<16>> timed_stops_;

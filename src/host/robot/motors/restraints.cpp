@@ -257,9 +257,13 @@ void Restraints::change(const std::function<void(orders::Set&)>& change) {
   const orders::Set before = set_;
   change(set_);
   orders::Strictest others;
+  guard::RimLimit rim;
   for (const orders::Restraint& one : set_.all()) {
     const orders::Source source = one.key.source;
     if (source != orders::Source::kSoftware && source != orders::Source::kBase) others.add(one);
+    if (one.terms.reach_um > 0) {
+      rim = {std::min(rim.um_s, one.terms.um_s), std::max(rim.reach_um, one.terms.reach_um)};
+    }
   }
   // The stop is set first and cleared last, so that no tick finds the robot freer than either Set.
   if (others.stopped) others_stop_.set(true);
@@ -267,6 +271,7 @@ void Restraints::change(const std::function<void(orders::Set&)>& change) {
   others_limit_um_s_ = std::min(others_limit_um_s_.load(), others.limit_um_s);
   write_atomics(before);
   others_limit_um_s_ = others.limit_um_s;
+  rim_ = rim;
   others_hold_.set(others.held);
   others_stop_.set(others.stopped);
   const bool stricter = !before.covers(set_);
@@ -292,6 +297,8 @@ Restraints::InForce Restraints::take() {
   InForce now;
   now.stopped = others_stop_.take();
   now.limit_um_s = std::min(limit_um_s_.load(), others_limit_um_s_.load());
+  static_assert(decltype(rim_)::is_always_lock_free);
+  now.rim = rim_;
   now.held = others_hold_.take();
   now.held |= held_since_tick_.exchange(false) || held_->is_set();
   if (saved_tightenings_ >= awaited_tightenings_) {

@@ -15,7 +15,7 @@
 #include <thread>
 #include <vector>
 
-#include "guard/limits.h"
+#include "guard/schedule.h"
 #include "host/robot/motors/limit_file.h"
 #include "host/robot/motors/stop_latch.h"
 #include "host/robot/threads/doorbell.h"
@@ -62,6 +62,7 @@ class Restraints {
   };
   struct InForce : orders::Strictest {
     bool unsaved = false;  // A restart would find the robot freer than it is.
+    guard::RimLimit rim;
   };
 
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
@@ -154,6 +155,7 @@ class Restraints {
   StopLatch others_hold_;
   StopLatch others_stop_;
   std::atomic<std::int32_t> others_limit_um_s_ = guard::kNoSpeedLimit;
+  std::atomic<guard::RimLimit> rim_{{}};
   // How often the robot has been restrained further, and how many of those a restart would find.
   std::atomic<std::uint64_t> tightenings_ = 0;
   std::atomic<std::uint64_t> saved_tightenings_ = 0;
