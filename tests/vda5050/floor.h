@@ -78,7 +78,7 @@ struct Floor : Robot {
 
   // Each of these takes 100 ms.
   void hear(std::string_view topic, std::string_view text, bool retained = false) {
-    vehicle.on_message(facts, topic, text, retained);
+    vehicle.on_message(facts, topic, text, retained ? Delivery::kStored : Delivery::kLive);
     wait();
   }
   void send(nlohmann::json message, bool retained = false) {
@@ -102,6 +102,7 @@ struct Floor : Robot {
   }
 
   void begin_order() override { tasks.begin_order(); }
+  void reopen_order() override { tasks.reopen_order(); }
   TaskId follow(std::string name, std::string instruction) override {
     const TaskId id{++ids};
     limit_when_given = limit;
@@ -114,7 +115,7 @@ struct Floor : Robot {
   TaskStatus status(TaskId id) override { return tasks.status(id); }
   bool awaits_log(TaskId id) override { return tasks.awaits_log(id); }
   void save_replays(std::string text) override { replays = text; }
-  bool has_saved_pause() override { return disk_works; }
+  bool has_saved() override { return disk_works; }
   bool has_tasks() override { return !task().empty(); }
   void set_pause(bool on) override { paused = on; }
   void set_limit(const Edge& edge) override { limit = edge.max_m_s; }

@@ -220,7 +220,8 @@ TEST(Vehicle, NoOldMessageFreesARestartedRobot) {
       }
       EXPECT_EQ(after.task(), "");
       EXPECT_TRUE(after.paused);
-      after.send(line("new", 0, 0, 1, 1));  // As by a clock that was set back.
+      after.facts.wall = WallTime(1'767'225'600s);
+      after.send(line("new", 0, 0, 1, 1));  // As by a clock that was set back, to the robot's.
       EXPECT_NE(after.task(), "");
     }
   }
@@ -521,10 +522,10 @@ TEST_F(VehicleTest, APositionThatIsFoundAgainCrossesNoNode) {
 
 TEST_F(VehicleTest, APositionThatIsFrozenEndsTheOrder) {
   send(line("a", 0, 0, 1, 2));
-  for (const double x : {0.4, 0.5, 0.5, 0.5}) {
+  for (const double unseen_m : {0.0, 0.0, 1.5, 3.0}) {
     EXPECT_NE(task(), "");
-    facts.commanded_m += 1.5;
-    move_to(x);
+    facts.unseen_m = unseen_m;
+    move_to(0.5);
   }
   EXPECT_EQ(task(), "");
   EXPECT_EQ(errors(), "orderStuck");

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import threading
+from datetime import datetime, timezone
 
 from .basics import ROOT, free_port, need, run, wait_for
 
@@ -125,8 +126,8 @@ class FleetManager:
 
     def publish(self, topic, body, retain=False):
         """With no check of it."""
-        header = {"headerId": 0, "timestamp": "2026-01-01T00:00:00.00Z", "version": self.version,
-                  "manufacturer": "leash", "serialNumber": self.vehicle}
+        header = {"headerId": 0, "timestamp": f"{datetime.now(timezone.utc):%FT%T.%fZ}",
+                  "version": self.version, "manufacturer": "leash", "serialNumber": self.vehicle}
         self._do("publish", topic, json.dumps(header | body), retain)
         self.hears("published", topic.__eq__)
 
