@@ -280,7 +280,8 @@ class Broker::Line {
     mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 0,
                                  session_.has_mqtt_5 ? MQTT_SUB_OPT_RETAIN_AS_PUBLISHED : 0,
                                  nullptr);
-    mosquitto_subscribe(handle(), &session_.last_subscription, (prefix_ + "connection").c_str(), 0);
+    mosquitto_subscribe_v5(handle(), &session_.last_subscription, (prefix_ + "connection").c_str(),
+                           0, session_.has_mqtt_5 ? MQTT_SUB_OPT_NO_LOCAL : 0, nullptr);
   }
 
   // Only now is it online, or the fleet manager's first order could be lost.

@@ -85,7 +85,9 @@ Json features_of(const Settings& settings) {
 }  // namespace
 
 bool says_broken(std::string_view text) {
-  return text.find(R"("connectionState":"CONNECTIONBROKEN")") != text.npos;
+  constexpr std::size_t kLongest = 4096;
+  const Json said = Json::parse(text.substr(0, kLongest), nullptr, false);
+  return said.contains("connectionState") && said["connectionState"] == "CONNECTIONBROKEN";
 }
 
 Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts) {

@@ -115,9 +115,10 @@ TEST(Whereabouts, GrowByWhatWasCommandedSinceThePositionUntilThatIsTooOld) {
 TEST(Whereabouts, GrowWhileThePositionIsStuckButNotWhileTheRobotOnlyShuffles) {
   Instant now(10s);
   Whereabouts robot;
-  const auto drive = [&](Velocity velocity, int ticks, double seen_x) {
+  const auto drive = [&](Velocity velocity, int ticks, float seen_x) {
     for (int tick = 0; tick < ticks; ++tick) {
-      robot.on_position(now, now, orders::Position{seen_x + 0.05 * (tick % 3), 0});
+      robot.on_position(now, now,
+                        orders::Position{seen_x + 0.05F * static_cast<float>(tick % 3), 0});
       robot.on_tick(now += kTickPeriod, {.command = guard::Command{.velocity = velocity}});
     }
   };

@@ -77,7 +77,7 @@ TEST_F(SoftwareTest, UnderARimLimitNoPointIsTooFastEvenBetweenADriveAndATurn) {
   robot.rim = {500'000, 3'000'000};
   drive_for(1s);
   EXPECT_NEAR(speed().angular_urad_s, 1.5 * speed().linear_um_s, 5);
-  for (const Velocity wanted : {kFlatOut, {1'000'000, 0}, {0, -1'500'000}, {-1'000'000, 0}}) {
+  for (const Velocity wanted : {rig::kFlatOut, {1'000'000, 0}, {0, -1'500'000}, {-1'000'000, 0}}) {
     for (int tick = 0; tick < 50; ++tick, board.run_for(kTickPeriod)) {
       if (tick % 5 == 0) offer(plan(300ms, wanted));
       ASSERT_LE(robot.rim.speed_um_s(speed()), 500'000);
