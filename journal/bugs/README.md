@@ -476,10 +476,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A `clear` freed a faulty robot long after its command had ended](interrupted-clear-stays-in-force.md) | fixed |
 | [A bare handshake passed for catching up](handshake-passes-for-catching-up.md) | fixed |
 | [A base that subscribed again at once got full speed](restarted-base-gets-full-speed.md) | fixed |
+| [A broker's silent first address hid its second](dead-broker-address-hides-the-next.md) | fixed |
 | [A cancel that carried the task's instruction was ignored](cancel-with-instruction-ignored.md) | fixed |
 | [A cancelled order's limit kept slowing the robot's own task](cancelled-edge-limit-slows-own-task.md) | fixed |
 | [A cancelled task drove the robot again after a restart](cancelled-task-drives-after-restart.md) | fixed |
 | [A centimetre of noise ended an edge's speed limit early](jitter-ends-edge-limit-early.md) | fixed |
+| [A clean exit while the broker stalled read as a death](clean-exit-reads-broken.md) | fixed |
 | [A clock that was ahead hid an outage](clock-ahead-hides-outage.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A delayed ROS instruction or task replaced a fleet manager's later order](delayed-instruction-replaces-fleet-order.md) | fixed |
 | [A delayed task dropped a later one that was queued](older-task-drops-later-queued-task.md) | fixed |
@@ -509,11 +511,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
+| [A long `orderId` gave all its tasks one name](long-order-id-names-tasks-alike.md) | fixed |
+| [A lost position was logged as the fleet manager's limit](lost-position-blames-fleet-manager.md) | fixed |
 | [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
 | [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
 | [A node's actions took the robot any distance past the end of its base](actions-add-up-past-the-base.md) | fixed |
 | [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
+| [A pause among 256 restraints could never be lifted](pause-among-many-orders-never-lifts.md) | fixed |
 | [A pause read `FINISHED` before it was saved, so a crash lifted it](finished-pause-is-lost-in-crash.md) | fixed |
 | [A pick that was done just before `cancelOrder` read `FAILED`](finished-pick-reads-failed.md) | fixed |
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -548,6 +553,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
 | [A robot whose program changed directory saved no orders](chdir-loses-robots-orders.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
+| [A robot with no relay told the fleet manager that all was well](no-relay-shows-no-error.md) | fixed |
 | [A robot's old copy vouched for a restored relay](stale-copy-vouches-for-stale-relay.md) | fixed |
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A site that did not answer was said to lack an order](unreached-site-said-to-lack-order.md) | fixed |
@@ -555,6 +561,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A site that went from two relays to one confirmed no more orders](last-relay-never-forgets-its-peer.md) | fixed |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A standing robot with silent odometry read as driving, with no error](standing-robot-reports-driving.md) | fixed |
+| [A steered robot's factsheet said `DIFF`](steered-robot-claims-differential.md) | fixed |
 | [A stop by `ros2 topic pub --once` could be lost](stop-once-can-be-lost.md) | fixed |
 | [A stop by hand that repeated was not saved](repeated-hand-stop-not-saved.md) | fixed |
 | [A stop node that repeated under a lease was never missed when it hung](leased-repeater-never-missed.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -570,6 +578,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A vehicle drove past the end of its base](vehicle-drives-past-its-base.md) | fixed |
 | [A word that changed during an outage lifted a later order](repeat-after-outage-lifts-later-order.md) | fixed |
 | [After 256 commands, a restart brought back the oldest latched instruction](old-instruction-back-after-256-commands.md) | fixed |
+| [After a crash, a finished order was taken again](crash-forgets-finished-order.md) | fixed |
 | [After a crash, a limit's own publisher could not lift it](lift-ignored-after-crash.md) | fixed |
 | [After a crash, a repeated hold could become a stop by hand](hold-becomes-hand-stop-after-crash.md) | fixed |
 | [After a misspelt pin, the corrected one was ignored without a word](pin-after-typo-ignored.md) | fixed |
@@ -589,23 +598,30 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An `insert_task` on arrival left the order's last drive behind](inserted-task-orphans-last-drive.md) | fixed |
 | [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
+| [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
 | [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order that waited in a queue for over 5 s lifted a later hold or stop](queued-order-counts-as-fresh.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
 | [An update made a robot do its last node's pick again](update-repeats-joining-pick.md) | fixed |
 | [An update was refused once a pick had moved the robot by a metre](update-refused-after-action-moved.md) | fixed |
 | [An upgrade beside a dead relay stopped the fleet](upgrade-beside-dead-relay-strands-site.md) | fixed |
+| [An update's pick ran 1.8 m from its node](update-picks-away-from-node.md) | fixed |
 | [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
+| [Behind a bridge, a retained order that the robot never heard was driven](unheard-retained-order-drives.md) | fixed |
 | [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
+| [Control characters beyond ASCII reached the model](unicode-control-reaches-model.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
+| [Noise hid a frozen position, and areas never looked for one](jitter-hides-frozen-position.md) | fixed |
 | [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [On ROS, the robot's software could not end an order's task](ros-cannot-end-orders-task.md) | fixed |
+| [On a slow edge, a turning robot's sides went three times too fast](edge-limit-ignores-turns.md) | fixed |
 | [One `without` could outlast a restart](first-waiver-outlasts-restart.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One early stamp stalled the robot for a minute and a half](one-early-stamp-stalls-ros.md) | fixed |
 | [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
 | [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [One old message let the next pass as new](second-old-message-ends-pause.md) | fixed |
 | [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One waiver could forget a stop source for good](one-waiver-forgets-stop-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [Python's `Operator` lost its key when the program changed directory](operator-cannot-hold-after-chdir.md) | fixed |
@@ -613,9 +629,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Relays forgot each other until the first order](wait-passes-over-forgotten-relay.md) | fixed |
 | [Relays were counted by their addresses](shared-name-frees-wiped-relay.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
+| [Results and refusals were cleared before any state had them](action-before-order-never-reported.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
 | [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
 | [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
+| [The battery's state never lapsed, and was all or nothing](dead-battery-node-reads-charging.md) | fixed |
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
 | [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
@@ -623,9 +641,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
 | [With a frozen position, a robot drove past the end of its base](frozen-position-drives-past-base.md) | fixed |
+| [With a newer libmosquitto, a hung TLS broker burnt a core](slow-tls-broker-burns-a-core.md) | fixed |
 | [With a restart and a wrong clock, an older instruction ended a later park](restart-forgets-clock-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [With a restart in the outage, a repeater's older false lifted a later hold](outage-and-restart-lift-later-hold.md) | fixed |
 | [With default discovery, the bridge drove another computer's base](default-discovery-drives-other-robot.md) | fixed |
+| [With no horizon, an update drove a parked robot](update-without-horizon-ends-park.md) | fixed |
 | [With subnet discovery, a robot drove another's base](known-59-subnet-drives-other-base.md) | fixed |
 | [`--area` given twice made one crossed polygon](two-areas-become-one-polygon.md) | fixed |
 | [`--robots 'robot-[1,2]'` held neither robot](comma-in-brackets-splits-pattern.md) | fixed |

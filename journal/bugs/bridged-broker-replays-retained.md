@@ -11,7 +11,7 @@ Area: orders. Status: fixed.
 **Fix.** The robot saves a hash and the timestamp of each topic's last 32 messages, obeyed or not. It refuses those, and any that
 is dated before them all. No clock of the robot's is compared. Saved ids would refuse a fleet manager whose count restarts, and
 2,000 of them would wear the card. MQTT 5 does not help behind a bridge that clears the flag. A retained message that the robot
-has never heard still looks new.
+has never heard is [another bug](unheard-retained-order-drives.md).
 
 **Test.** `Vehicle.NoOldMessageFreesARestartedRobot`.
 

@@ -4,8 +4,9 @@ import signal
 import socket
 import ssl
 import threading
+from pathlib import Path
 
-from rig import Kserve, free_port, isolate, nft, run, slow, steady, wait_for
+from rig import ROOT, Kserve, free_port, isolate, nft, run, slow, steady, wait_for
 from rig.vda5050 import PATIENCE_S, FleetManager, line
 
 
@@ -102,3 +103,15 @@ def test_a_silent_address_hides_no_other_and_the_broker_is_asked_for_by_name(mak
             with contextlib.suppress(ssl.SSLError, ConnectionError):
                 port.accept()
     assert names == ["broker.test"]
+
+
+def test_a_hung_handshake_takes_no_processor_time(site):
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/vda5050/wants_write.c", "-o", "wants.so",
+        cwd=site.folder)
+    with socket.create_server(("127.0.0.1", free_port())) as hung:
+        table = FleetManager(site).table(broker="mqtts://%s:%d" % hung.getsockname())
+        robot = site.robot(task="", prefix=["env", "LD_PRELOAD=./wants.so"], rest=table)
+        assert wait_for(lambda: len(robot.ticks()) > 75, PATIENCE_S)
+        threads = Path(f"/proc/{robot.do('os.getpid()')}/task").glob("*/stat")
+        stat, = (text.split() for text in map(Path.read_text, threads) if "(leash-mqtt)" in text)
+        assert int(stat[13]) + int(stat[14]) < 20  # Hundredths of a second.
