@@ -604,8 +604,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
 | [An update made a robot do its last node's pick again](update-repeats-joining-pick.md) | fixed |
 | [An update was refused once a pick had moved the robot by a metre](update-refused-after-action-moved.md) | fixed |
-| [An upgrade beside a dead relay stopped the fleet](upgrade-beside-dead-relay-strands-site.md) | fixed |
 | [An update's pick ran 1.8 m from its node](update-picks-away-from-node.md) | fixed |
+| [An upgrade beside a dead relay stopped the fleet](upgrade-beside-dead-relay-strands-site.md) | fixed |
 | [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
 | [Behind a bridge, a retained order that the robot never heard was driven](unheard-retained-order-drives.md) | fixed |
 | [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
