@@ -543,7 +543,7 @@ TEST(FollowingCheck, StampsThatAreOverASecondOldNeverEndTheHalt) {
 }
 
 // How often a base that obeys so late sets off, before it is blamed.
-int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late) {
+int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late, double gain = 1) {
   FollowingCheck check({});
   std::deque<Velocity> queue(ticks_late);
   int runs = 0;
@@ -553,7 +553,7 @@ int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late) {
     check.on_command(now, queue.back(), halted ? Source::kBrake : Source::kPlan);
     runs += queue[0] == Velocity{} && queue[1] != Velocity{};
     queue.pop_front();
-    check.on_odometry(now, now, queue.front().linear_um_s / 1e6, 0);
+    check.on_odometry(now, now, gain * queue.front().linear_um_s / 1e6, 0);
   }
   return runs;
 }
@@ -562,6 +562,15 @@ TEST(FollowingCheck, ABaseThatActsLateIsBlamedForOneLongRunOrTwoShortOnes) {
   for (const std::size_t ticks_late : {35, 75, 125}) {
     EXPECT_EQ(runs_of_a_late_base(900'000, ticks_late), 1) << ticks_late;
     EXPECT_EQ(runs_of_a_late_base(300'000, ticks_late), 2) << ticks_late;
+  }
+}
+
+TEST(FollowingCheck, ABaseThatActsLateAndBackwardIsBlamedForItsSecondRun) {
+  for (const std::size_t ticks_late : {30, 75, 125}) {
+    for (const std::int32_t speed : {300'000, 900'000}) {
+      const int runs = runs_of_a_late_base(speed, ticks_late, -1);
+      EXPECT_TRUE(runs == 1 || runs == 2) << runs << " at " << ticks_late;
+    }
   }
 }
 
@@ -575,6 +584,9 @@ TEST(FollowingCheck, ARobotMayBounceBackFromEachBlockedStart) {
     bench.drive.bias = 0;
     bench.run(0, 4s);
     ASSERT_FALSE(bench.fault());
+    bench.drive.gain = 1;  // It drives those 12 cm again, up to what blocks it.
+    bench.run(0.5, 500ms);
+    bench.drive.gain = 0;
   }
 }
 

@@ -16,8 +16,8 @@ constexpr Duration kLongestBurst = 190ms;
 constexpr double kSteadySlackS = 0.125;
 // A reading says little of the time before this.
 constexpr Duration kLongestStep = 200ms;
-// A robot that bounces off what blocked it says nothing of its brakes. A bounce begins within this
-// time, and goes no further than this times the noise: 16 cm by default.
+// A robot that bounces off what blocked it says nothing of its brakes. No stop is timed for so
+// long. A bounce goes no further than this times the noise: 16 cm by default.
 constexpr Duration kBounceWithin = 2s;
 constexpr double kBounceS = 2;
 constexpr Duration kHold = 3s;
@@ -128,13 +128,12 @@ bool FollowingCheck::is_lone_leap(const Steps& steps) {
 
 void FollowingCheck::judge(const Steps& steps, bool unbroken) {
   const Instant measured = steps.front().at;
-  std::array<Rebound, 4> if_blocked{};
   bool still = true;
   bool behind = false;
   for (std::size_t way = 0; way < steps.size(); ++way) {
     const Step& step = steps[way];
-    behind |= if_blocked[way].was_told = shortfall_[way].add(step);
-    rebounds_[way].distance += std::max(step.distance_over(), 0.0);
+    behind |= shortfall_[way].add(step);
+    rebounds_[way] += std::max(step.distance_over(), 0.0);
     if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
       overran_ |= blames_the_base(excess.since, step, rebounds_[way]);
       // While there are no commands, the guard already waits for rest.
@@ -148,7 +147,7 @@ void FollowingCheck::judge(const Steps& steps, bool unbroken) {
   if (still) still_at_ = measured;
   if (still && behind) {
     blocked_at_ = measured;
-    rebounds_ = if_blocked;
+    rebounds_ = {};
   }
 }
 
@@ -158,15 +157,13 @@ bool FollowingCheck::unwatched() const {
 
 bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
 
-bool FollowingCheck::blames_the_base(Instant since, const Step& step, const Rebound& rebound) {
-  const bool is_small = rebound.distance <= step.noise * kBounceS;
-  // A base that acts late seems blocked, and then makes the run that it was told to. One short run
-  // may be a bump.
-  if (rebound.was_told && blocked_at_ >= since - kHold) {
+bool FollowingCheck::blames_the_base(Instant since, const Step& step, double rebound) {
+  // A base that acts late seems blocked, and then makes its run. One short run may be a bump or a
+  // bounce. But a robot that has bounced is free, so it follows before it can bounce again.
+  if (blocked_at_ >= since - kHold) {
     lunged_at_ = std::min(lunged_at_, step.at);
-    return !is_small || lunged_at_ < blocked_at_;
+    return rebound > step.noise * kBounceS || lunged_at_ < blocked_at_;
   }
-  if (is_small && blocked_at_ >= since - kBounceWithin) return false;
   // A robot that is pushed while it stands says nothing of its brakes either.
   return driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);
 }

@@ -81,17 +81,12 @@ class FollowingCheck {
     Instant since;
     bool add(const Step& step);
   };
-  // One direction, since the base last stood though it was told to move.
-  struct Rebound {
-    bool was_told = false;  // To move this way.
-    double distance = 0;    // Beyond the band.
-  };
 
   [[nodiscard]] std::optional<Span> commands_before(Instant time) const;
   [[nodiscard]] Steps steps_of(Instant measured, StopTimer::Speeds speeds, const Span& told) const;
   bool is_lone_leap(const Steps& steps);
   void judge(const Steps& steps, bool unbroken);
-  bool blames_the_base(Instant since, const Step& step, const Rebound& rebound);
+  bool blames_the_base(Instant since, const Step& step, double rebound);
 
   OdometryTolerance tolerance_;
   OdometryGate gate_;
@@ -100,7 +95,8 @@ class FollowingCheck {
   std::size_t next_ = 0;
   std::array<Excess, 4> excess_{};  // In the order of Steps.
   std::array<Shortfall, 4> shortfall_{};
-  std::array<Rebound, 4> rebounds_{};
+  // Distance beyond the band, since the base last stood though it was told to move.
+  std::array<double, 4> rebounds_{};
   std::optional<Instant> measured_at_;
   Span last_told_;                            // That the last reading was judged by.
   Span before_gap_;                           // The same, before the last gap in the readings,
