@@ -287,6 +287,64 @@ TEST(Waypoints, AGentleStartIsNotTakenForAWait) {
   EXPECT_GT(mean_m_s, 0.9 * kAccel * 0.35);
 }
 
+// Of a thousand noisy copies of a path, which gives the place at each time.
+int count_noisy(const Path& path, int waypoints, double apart_s, double sigma_m, auto test) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): each run must be the same.
+  std::normal_distribution<double> noise(0, sigma_m);
+  int count = 0;
+  for (int copy = 0; copy < 1000; ++copy) {
+    std::vector<Place> places;
+    for (int i = 1; i <= waypoints; ++i) {
+      places.push_back(path(i * apart_s) + Place{noise(random), noise(random)});
+    }
+    count += test(places) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Waypoints, AWaitIsKeptThoughItsNoiseIsLarge) {
+  const Path waits = [](double time_s) { return 0.4 * std::max(time_s - 1, 0.0); };
+  const auto sets_off = [](auto& path) {
+    return pursue(path, 0.1, 5, 0.1, {1.5}, 0.1)[4].linear_m_s > 0;
+  };
+  for (const double sigma_m : {0.01, 0.02})
+    EXPECT_LE(count_noisy(waits, 20, 0.1, sigma_m, sets_off), 30);
+  const Path goes = [](double time_s) { return 0.2 * time_s; };
+  EXPECT_GE(count_noisy(goes, 20, 0.1, 0.02, sets_off), 990);
+}
+
+TEST(Waypoints, ANoisyStopBehindASteeredRobotIsNoReasonToDriveRound) {
+  const auto drives_round = [](auto& path) {
+    return pursue(path, 0.1, 3, 0.1, {1.5, 1}, 0.1)[2].linear_m_s > 0;
+  };
+  const Path stops = [](double time_s) { return -0.3 * std::min(time_s, 1.0); };
+  for (const double sigma_m : {0.005, 0.01})
+    EXPECT_LE(count_noisy(stops, 20, 0.1, sigma_m, drives_round), 2);
+  const Path goes_on = [](double time_s) { return -0.3 * time_s; };
+  EXPECT_EQ(count_noisy(goes_on, 20, 0.1, 0.005, drives_round), 1000);
+}
+
+TEST(Waypoints, ATightCircleIsAsTightAtAnyPace) {
+  for (const double speed : {0.3, 0.6, 0.9, 1.3, 1.6}) {
+    std::vector<Place> path;
+    for (int i = 1; i <= 30; ++i) {
+      path.push_back(Place(0, 0.3) + std::polar(0.3, speed * i * 0.1 / 0.3 - M_PI / 2));
+    }
+    const Steering bend = bend_of(path, 0.1, {9, 1});
+    EXPECT_NEAR(bend.linear_m_s / bend.angular_rad_s, 0.3, 0.1) << speed;
+  }
+}
+
+TEST(Waypoints, AFewNoisyOnesShowOnlyABendThatIsThere) {
+  const auto bends = [](auto& path) { return bend_of(path, 0.25, {1.5, 1.5}).angular_rad_s != 0; };
+  const Path line = [](double time_s) { return 0.1 * time_s; };
+  EXPECT_LE(count_noisy(line, 5, 0.25, 0.01, bends), 20);
+  const Path corner = [](double time_s) {
+    return Place(std::min(time_s, 0.5), std::max(time_s - 0.5, 0.0)) / 2.0;
+  };
+  EXPECT_EQ(count_noisy(corner, 5, 0.25, 0.01, bends), 1000);
+}
+
 TEST(Waypoints, ASlowPathIsNotTakenForAWait) {
   for (const Loop& loop : loops()) {
     const Path line = [](double along) { return along; };

@@ -44,6 +44,12 @@ double roughness_m(std::span<const Place> waypoints) {
   return *middle;
 }
 
+// How far noise may seem to move or bend the path. A short path's corner must not pass for it.
+double noise_of(std::span<const Place> waypoints) {
+  const double noise_m = kBendInRoughness * roughness_m(waypoints);
+  return waypoints.size() < kLeastToSmooth ? std::min(noise_m, 3 * kStillM) : noise_m;
+}
+
 // Past its end, the path goes on along its last leg.
 Place place_at(std::span<const Place> waypoints, double legs) {
   const auto leg = std::min(static_cast<std::size_t>(legs), waypoints.size() - 1);
@@ -67,15 +73,59 @@ Place pace_at(std::span<const Place> waypoints, double apart_s, double time_s, d
   return over(mean_m_s * longest_s > rough_m ? rough_m / mean_m_s : longest_s);
 }
 
+// Its last pace is taken over as many legs as it takes to tell a stop from noise.
 bool stops_within(std::span<const Place> waypoints, double apart_s, double metres) {
-  double leg_m = 0;
+  if (std::abs(waypoints.back()) >= metres) return false;
   double longest_m = 0;
   for (Place last; const Place next : waypoints) {
-    leg_m = std::abs(next - std::exchange(last, next));
-    longest_m = std::max(longest_m, leg_m);
+    longest_m = std::max(longest_m, std::abs(next - std::exchange(last, next)));
   }
-  return std::abs(waypoints.back()) < metres &&
-         leg_m < std::max(longest_m / 4, kStoppingMS * apart_s);
+  const double stopping_m = std::max(longest_m / 4, kStoppingMS * apart_s);
+  const auto all = static_cast<double>(waypoints.size());
+  const double noise_m = waypoints.size() < kLeastToSmooth ? 0 : noise_of(waypoints);
+  const double legs = std::min(std::max(std::floor(noise_m / stopping_m), 1.0), all);
+  return std::abs(waypoints.back() - place_at(waypoints, all - legs)) < legs * stopping_m;
+}
+
+// How long the path waits at its start. Until then it has gone no further than its noise, and far
+// less than a steady start toward what follows. Means over the later half of that time say so.
+double wait_s(std::span<const Place> waypoints, double apart_s, double rough_m) {
+  const double noise_m = std::max(std::min(kStillM, kNoiseInRoughness * rough_m),
+                                  waypoints.size() < kLeastToSmooth ? 0 : rough_m / 2);
+  const auto all = static_cast<int>(waypoints.size());
+  for (int legs = all; legs == all || legs * apart_s > kShortestWaitS - kRounding; --legs) {
+    const double to_legs = std::min<double>(legs + kAheadS / apart_s, all);
+    const Place follows = place_at(waypoints, to_legs);
+    Place sum;
+    double steady_m = 0;
+    int terms = 0;
+    for (int leg = legs; leg > legs / 2; --leg, ++terms) {
+      sum += waypoints[leg - 1];
+      steady_m += leg * leg;
+    }
+    if (std::abs(sum) >= terms * noise_m) continue;
+    steady_m *= std::abs(follows) / (to_legs * to_legs);
+    if ((sum * std::polar(1.0, -std::arg(follows))).real() < steady_m / 4) return legs * apart_s;
+  }
+  return 0;
+}
+
+// Short chords, whose turns add up past a whole circle. Zero if noise could have made any of them.
+Steering winding_of(std::span<const Place> waypoints, double apart_s, double over_s) {
+  constexpr int kChords = 8;
+  const double chord_s = over_s / kChords;
+  const double least_m = std::max(kStillM, roughness_m(waypoints));
+  Steering mean;
+  Place last;
+  for (int i = 0; i < kChords; ++i) {
+    const Place chord = place_at(waypoints, (i + 1) * chord_s / apart_s) -
+                        place_at(waypoints, i * chord_s / apart_s);
+    if (std::abs(chord) < least_m) return {};
+    mean.linear_m_s += std::abs(chord) / over_s;
+    if (i > 0) mean.angular_rad_s += std::arg(chord * std::conj(last)) / (over_s - chord_s);
+    last = chord;
+  }
+  return mean;
 }
 
 }  // namespace
@@ -95,14 +145,8 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
            std::abs(at(to_s) - at(time_s)) < std::min(kStillM, at_that_pace_m / 2);
   };
   const double rough_m = roughness_m(waypoints);
-  // It has gone no further than its noise, and far less than a steady start toward what follows.
-  const double noise_m = std::min(kStillM, kNoiseInRoughness * rough_m);
-  const auto waits = [&](double step_ends_s) {
-    const double time_s = std::min(std::max(step_ends_s, kShortestWaitS), end_s);
-    const double to_s = std::min(time_s + kAheadS, end_s);
-    const double steady_m = std::abs(at(to_s)) * std::pow(time_s / to_s, 2);
-    return std::abs(at(time_s)) < std::min(noise_m, steady_m / 4);
-  };
+  const double waits_s = wait_s(waypoints, apart_s, rough_m);
+  const auto waits = [&](double time_s) { return std::min(time_s, end_s) < waits_s + kRounding; };
   const double passed_s = std::min(age_s + kSettleS, kMayPassS);
   const bool steered = turning.min_radius_m > 0;
   // A steered base has to, at the path's pace. But a whole circle is no way to follow a short path.
@@ -134,13 +178,14 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
 
 Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turning) {
   const double half_s = std::min(kAheadS, apart_s * static_cast<double>(waypoints.size()) / 2);
+  // Two chords show the least noise, but cannot show over half a turn between them.
+  const Steering winding = winding_of(waypoints, apart_s, 2 * half_s);
+  if (std::abs(winding.angular_rad_s) * half_s > 0.9 * std::numbers::pi) return winding;
   const Place first = place_at(waypoints, half_s / apart_s);
   const Place second = place_at(waypoints, 2 * half_s / apart_s) - first;
   const double turn = std::arg(second * std::conj(first));
   const double aside_m = std::abs(turn) * std::min(std::abs(first), std::abs(second));
-  const double noise_m =
-      waypoints.size() < kLeastToSmooth ? 0 : kBendInRoughness * roughness_m(waypoints);
-  if (aside_m < std::max(kStillM / 2, noise_m) || first.real() < 0 ||
+  if (aside_m < std::max(kStillM / 2, noise_of(waypoints)) || first.real() < 0 ||
       stops_within(waypoints, apart_s, turning.min_radius_m)) {
     return {};
   }
