@@ -64,7 +64,12 @@ Result<std::optional<double>> read_done(const Output& wanted, const Tensors& out
                                         const auto& own_part) {
   const Result<const Tensor*> all =
       find_tensor(outputs, wanted.done.empty() ? "done" : wanted.done);
-  if (wanted.done.empty() && (wanted.ignore_done || !all)) return std::nullopt;
+  const auto is_of_done = [](const Tensor& tensor) {
+    return std::string_view(tensor.name).substr(0, tensor.name.find(kNesting)) == "done";
+  };
+  if (wanted.done.empty() && (wanted.ignore_done || std::ranges::none_of(outputs, is_of_done))) {
+    return std::nullopt;
+  }
   const Tensor own = TRY(all.and_then(own_part));
   if (wanted.done.empty() && own.is_absent) return std::nullopt;
   const double done = TRY(single_number(own));

@@ -247,6 +247,12 @@ TEST(Output, ReadsEachRowsDoneAsItWouldAlone) {
   EXPECT_THAT(last_row("\xca\x7f\xc0\x01\x01"), HasSubstr("NaN"));
 }
 
+TEST(Output, RefusesADoneThatIsADict) {
+  const Tensors done = openpi::unpack("\x81\xa4"s + "done" + "\x81\xa1p\x01").value();
+  EXPECT_THAT(named_in("", done), HasSubstr("model.output.ignore_done"));
+  EXPECT_EQ(named_in("output.ignore_done = true", done), "");
+}
+
 TEST(Output, TakesDoneAsPythonOrJsonWritesIt) {
   for (const std::string& value : {"\xc3"s, "\x01"s, "\x91\xc3"s}) {
     EXPECT_EQ(named_in("", openpi::unpack("\x81\xa4"

@@ -111,7 +111,22 @@ class KserveClient final : public Client {
                 .version = message.model_version,
                 .names_version = !message.model_version.empty(),
                 .model = std::move(message.model_name)};
-    if (!TRY(is_ensemble())) return reply;
+    if (!is_ensemble_) {
+      Request request(http::verb::get, config_.url.path, 11);
+      const Response metadata = TRY(exchange(request, config_.timeout));
+      if (may_pass(metadata.result())) {
+        if (config_.cannot_name.has(Unnamed::kVersion)) {
+          reply.names_version = false;
+          return reply;
+        }
+        return Reply{.outputs = fail("only the model's metadata can say whether it is an ensemble, "
+                                     "and {}. Mend that, or add \"version\" to model.cannot_name",
+                                     refusal(metadata).value().message),
+                     .failure = failure_in(metadata).value_or(server::Failure::kError)};
+      }
+      is_ensemble_ = kserve::is_ensemble(metadata.body());
+    }
+    if (!*is_ensemble_) return reply;
     const Result<std::string> inner = label_in(*reply.outputs, "model_version");
     if (!inner) return Reply{tl::unexpected(inner.error())};
     reply.names_version = !inner->empty();
@@ -123,14 +138,11 @@ class KserveClient final : public Client {
              "\"version\" to model.cannot_name")};
   }
 
-  // Asks until the model has had the time to answer. A gateway may serve no metadata.
-  Result<bool> is_ensemble() {
-    if (is_ensemble_) return *is_ensemble_;
-    Request request(http::verb::get, config_.url.path, 11);
-    const Response response = TRY(exchange(request, config_.timeout));
-    if (failure_in(response) != server::Failure::kBusy)
-      is_ensemble_ = kserve::is_ensemble(response.body());
-    return is_ensemble_.value_or(false);
+  // Any other refusal is for good: a gateway may serve no metadata.
+  static bool may_pass(http::status status) {
+    using enum http::status;
+    return status == request_timeout || status == too_many_requests ||
+           (status >= internal_server_error && status != not_implemented);
   }
 
   Result<std::string> get(const std::string& path, http::status also_well = http::status::ok) {

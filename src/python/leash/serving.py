@@ -79,8 +79,7 @@ class ServedModel:
             raise ValueError(f"width must be a whole number from 1 to {_MAX_WIDTH}")
         self._batched, self._width = batched, width
         self._load = _draw_load(infer, version)
-        self._finished = self._load  # The last whose loading() ended well.
-        self._sound = self._load  # The last that also had its block to itself.
+        self._sound = self._load  # The last whose loading() ended well, with no other inside it.
         # These have no lock, since a signal's handler could find its own thread holding it. A call
         # and a load each enter their own, and only then look at the other.
         self._running: set[int] = set()  # The threads that are in a call.
@@ -105,7 +104,6 @@ class ServedModel:
             infer = (last or self._sound).infer if infer is None else infer
             self._load = load = _draw_load(infer, version)
             yield
-            self._finished = load
             if self._load is load and self._loaders[0] is place:
                 self._sound = load
         finally:
@@ -144,7 +142,9 @@ class ServedModel:
                 continue
             try:
                 reply = msgpack.packb(self._answer(call.request, replica), default=_pack_array)
-            except Exception:
+            except (KeyboardInterrupt, SystemExit):
+                raise
+            except BaseException:  # asyncio's CancelledError is no Exception.
                 _log.exception("a call failed")
                 reply = msgpack.packb({"error": traceback.format_exc()}, unicode_errors="replace")
             call.reply.set_result(reply)
@@ -180,7 +180,7 @@ class ServedModel:
                 _wait_until(lambda: not self._loaders)
                 self._running.add(me)
             load = self._load
-            if self._finished is not load:
+            if self._sound is not load:
                 raise RuntimeError("the last load of the weights failed, or ran inside another: "
                                    "load them again")
             yield load

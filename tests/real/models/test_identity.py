@@ -211,6 +211,20 @@ def test_an_ensembles_own_version_names_no_weights(site):
     assert status == 0 and '"net-2", reported' in words
 
 
+@pytest.mark.parametrize("trouble", [502, 503])
+def test_no_version_is_believed_while_the_metadata_cannot_be_had(site, trouble):
+    class Gateway(Handler):
+        def do_GET(self):
+            self.reply(200 if self.path.endswith("/ready") else metadata, {"error": "upstream"})
+
+    model = Kserve(lambda _: {"actions": steady(0.5)})
+    model.http.RequestHandlerClass = Gateway
+    metadata = trouble
+    assert says(site, site.server(model.url), "whether it is an ensemble")
+    metadata = 404
+    site.robot().drives()
+
+
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     model = Kserve(slow(0.05, steady(0.5)), version="nav-7")
     site.server(model.url, SMALL + 'version = "mine"')

@@ -171,6 +171,30 @@ model.serve(port=PORT)""")
     assert reply["model_version"] == "3" and reply["actions"][0].tolist() == [3, 3]
 
 
+def test_a_load_that_fails_around_another_answers_nothing(site):
+    model = serve(site, """
+import contextlib
+model = leash.ServedModel(lambda _: steady(1), version="a")
+with contextlib.suppress(OSError), model.loading("b"):
+    with model.loading("a"):
+        pass
+    raise OSError
+model.serve(port=PORT)""")
+    assert "load them again" in ask(model.url, {})[0]["error"]
+
+
+def test_a_cancellation_inside_the_policy_costs_only_its_own_call(site):
+    model = serve(site, """
+import asyncio
+def infer(inputs):
+    if inputs:
+        raise asyncio.CancelledError
+    return steady(0.5)
+leash.serve(infer, version="a", port=PORT)""")
+    assert "CancelledError" in ask(model.url, {"cancel": True})[0]["error"]
+    assert ask(model.url, {})[0]["actions"].shape == (20, 2)
+
+
 def test_loads_from_signals_and_threads_neither_hang_nor_misname_a_reply(site):
     model = serve(site, """
 import itertools, sys
