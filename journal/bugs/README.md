@@ -12,6 +12,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
 | [A base that acted 0.7 s late lunged every few seconds, and no fault was latched](late-base-never-latches.md) | fixed |
 | [A base that only knows a timeout applies a stale command](known-c30-late-write.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A base that ran late and backward passed for bouncing](late-backward-base-never-latches.md) | fixed |
 | [A board that restarted at once lost its first tick on a keeper](quick-restart-loses-first-tick.md) | fixed |
 | [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
 | [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
@@ -394,9 +395,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A slow spell left a wide server with a slot or two](slow-spell-narrows-server.md) | open |
 | [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | open |
+| [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
+| [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
 | [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
 | [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
 | [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
+| [A policy's cancellation ended `leash.serve`](cancelled-call-ends-served-model.md) | fixed |
 | [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
 | [A queued task was told to continue the last task's plan](queued-task-gets-old-committed-plan.md) | fixed |
 | [A rate limit took the server out of the pool, and its retries kept it out](gateway-limit-drops-slots.md) | fixed |
@@ -425,6 +429,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [New weights inside a Triton ensemble passed a pin](triton-ensemble-hides-new-weights.md) | fixed |
 | [Noise moved a robot whose waypoints said "wait, and then go"](waypoints-wait-then-go-moves.md) | fixed |
 | [On a busy server, each frame waited for its connection](handshake-before-every-call.md) | fixed |
+| [One failed request hid an ensemble](one-failed-lookup-hides-ensemble.md) | fixed |
 | [One message too many gave each robot the previous request's answer](stray-message-shifts-answers.md) | fixed |
 | [One passing error in a warm-up turned the echo off](echo-lost-after-warm-up-error.md) | fixed |
 | [One short pause of a model cost its server all slots but one](model-pause-shrinks-server.md) | fixed |
@@ -694,6 +699,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay aborted when it woke from a pause of over an hour](relay-aborts-after-long-pause.md) | fixed |
 | [A relay that shed turns left a radio jammed](shedding-relay-misses-a-jam.md) | fixed |
 | [A second relay's robots wait on a small batching server](second-relay-waits-for-a-batching-slot.md) | fixed |
+| [A tight circle passed if it was quick enough](quick-tight-circle-is-not-refused.md) | fixed |
+| [Single waypoints decided what a noisy path meant](noisy-wait-is-crept-through.md) | fixed |
 | [Useless servers made a short pool ride smoothly](useless-servers-made-the-ride-smooth.md) | fixed |
 
 ## Relay choice
