@@ -28,7 +28,7 @@ def check_wheels(robot: Robot) -> None:
     for last, row in pairwise(rows):
         if not (last.wheels and row.wheels):
             return robot.broke(UNSEEN, row)
-        _check_change(robot, last, row)
+        _check_change(robot, planned, last, row)
         if last.tick != NONE:
             tick_end_us = robot.tick_start(last) + TICK_US
         if last.source == "plan":
@@ -56,7 +56,7 @@ def _ramp_us(robot: Robot, row: Motor) -> float:
     return max(time_needed_us(speed, 0, axis) for speed, _, _, axis in _axes(robot, row, row))
 
 
-def _check_change(robot: Robot, last: Motor, row: Motor) -> None:
+def _check_change(robot: Robot, planned: Motor | None, last: Motor, row: Motor) -> None:
     passed_us = row.run_us - last.run_us + CLOCK_US
     if robot.limits.lag_us:  # A limiter steps at each look, and rises as fast as it brakes.
         looks = (row.came_us - last.came_us) / LOOK_US  # Only its own rows fall between looks.
@@ -69,7 +69,16 @@ def _check_change(robot: Robot, last: Motor, row: Motor) -> None:
         rates = axis if robot.limits.keeper else Axis(axis.top, axis.fall, axis.fall)
         if robot.ramps and time_needed_us(before, speed, rates, 4 * ROUNDING) > passed_us:
             robot.broke(TOO_SUDDEN, row, f"{last.wheels} to {row.wheels} in {passed_us} us")
-        if not min(before, command, 0) - ROUNDING <= speed <= max(before, command, 0) + ROUNDING:
+    # A run-out is logged as a brake, but has a keeper keep to the plan's command until the expiry.
+    told = [last]
+    if robot.limits.keeper and planned and last.source == "brake" and (
+            row.run_us <= on_run_clock(robot.expires_us(planned), planned)
+            <= last.run_us + TICK_US):
+        told.append(planned)
+    for options in zip(*(_axes(robot, one, row) for one in told)):
+        before, _, speed, _ = options[0]
+        bounds = [0, before, *(command for _, command, _, _ in options)]
+        if not min(bounds) - ROUNDING <= speed <= max(bounds) + ROUNDING:
             robot.broke(UNBIDDEN, row, f"{last.wheels} to {row.wheels}, told {last.v} {last.w}")
 
 
