@@ -8,6 +8,7 @@
 #include "host/common_config.h"
 #include "host/entropy.h"
 #include "io/net/list_transfer.h"
+#include "io/net/outlets.h"
 
 namespace leash::archive {
 namespace {
@@ -77,7 +78,7 @@ Result<> SiteVouchers::set_region(io::Region region) {
   }
   for (const auto& [file, keyring] : region_) {
     if (sites_.contains(keyring.site.name)) continue;
-    Site site{TRY(io::open_udp(loop_, host::kAnyPort))};
+    Site site{TRY(io::open_outlets(loop_, host::kAnyPort))};
     site.voucher =
         std::make_unique<Voucher>(loop_, *site.socket, keyring.site.relays, keyring, warn_);
     sites_.emplace(keyring.site.name, std::move(site));

@@ -20,6 +20,7 @@ constexpr std::size_t kChecksPerCall = 4;
 
 Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
   trouble_ = {};
+  awaits_seal_ = false;
   just_read_back_.clear();
   TRY(copy_and_delete(archive, log_has_ended));
   if (archive == nullptr || !(check_is_due_ || log_has_ended)) return trouble_;
@@ -78,10 +79,12 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   if (archive == nullptr || !has_open) return {};
   const log::Segment& newest = segments.back();
   TRY(send_open(*archive, newest.name));
-  if (log_has_ended && !disk_.being_written(newest.name)) {
-    TRY(copy(*archive, {newest.name, newest.bytes}, true));
-  }
-  return {};
+  if (!log_has_ended) return {};
+  // One that was closed since the listing has another size.
+  awaits_seal_ =
+      disk_.being_written(newest.name) || TRY(disk_.size_of(newest.name)) != newest.bytes;
+  if (awaits_seal_) return fail("the log's disk was too slow to seal it");
+  return copy(*archive, {newest.name, newest.bytes}, true).map([](Copy) {});
 }
 
 bool Archiver::has_unsent_blocks() {

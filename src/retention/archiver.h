@@ -32,6 +32,8 @@ class Archiver {
   // again.
   Result<> run(ArchiveLink* archive, bool log_has_ended = false);
 
+  // Whether the last run() failed because the log had ended, but its writer had not closed it.
+  [[nodiscard]] bool awaits_seal() const { return awaits_seal_; }
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
   [[nodiscard]] double hours_left();
   // How many segments have gone before their time.
@@ -75,6 +77,7 @@ class Archiver {
   Open open_;
   Rota rota_;
   std::set<std::string> just_read_back_;  // By the archive, in the present run().
+  bool awaits_seal_ = false;
   bool check_is_due_ = false;
   std::uint64_t checks_ = 0;
   bool trusts_sizes_ = true;

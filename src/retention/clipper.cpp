@@ -63,6 +63,7 @@ void Clipper::add(Shot shot) {
 Result<> Clipper::begin(const Incident& incident) {
   TRY(budget_.admit(incident.at, incident.is_mark));
   forget_before(incident.at - kBefore);
+  if (incident.at > until_) clip_bytes_ = 0;
   until_ = incident.at + kAfter;
   log::Image note;
   note.set_boot(static_cast<std::uint64_t>(boot_));
@@ -79,9 +80,9 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   budget_.tend(now, wall, ending);
   // Readers go by the time in a file's name, so a clock that is set also starts a new one.
   const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
-  if (!is_aged && !incidents_.empty()) incident_bytes_ = 0;
-  if (!file_ && owes_a_frame() && incident_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
+  if (!file_ && owes_a_frame() && clip_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
     until_ = Instant::min();
+    incidents_.clear();
     return fail("it has filled clips_mb, and so ends early; raise clips_mb");
   }
   std::string blocks = is_aged ? "" : take_blocks();
@@ -101,7 +102,7 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   const Result<> written = write(now, wall, blocks);
   if (closes && written) budget_.sync();
   if (closes || !written) {
-    if (file_) incident_bytes_ += std::max(file_bytes_, log::kLeastClipCost);
+    if (file_) clip_bytes_ += std::max(file_bytes_, log::kLeastClipCost);
     file_.reset();
     file_bytes_ = goal_in_file_ = 0;
   }

@@ -56,7 +56,7 @@ class Clipper {
   Result<> begin(const Incident& incident);
   // Makes one write and sync, if any is due. True if it did. With `ending`, all is due. A failure
   // loses that write, and the clip goes on in a new file. It also fails, and ends the clip, where a
-  // further file would push out the last incident.
+  // further file would push out the clip's own start.
   Result<bool> write_some(Instant now, WallTime wall, bool ending = false);
 
  private:
@@ -83,7 +83,7 @@ class Clipper {
   Instant next_write_ = Instant::min();
   std::unique_ptr<io::File> file_;
   std::uint64_t file_bytes_ = 0;
-  std::uint64_t incident_bytes_ = 0;  // Of the closed files, from that of the last incident on.
+  std::uint64_t clip_bytes_ = 0;  // Of the closed files, since the present clip began.
   WallTime file_made_;
   std::uint64_t goal_in_file_ = 0;  // The digest of the last.
   ClipBudget budget_;

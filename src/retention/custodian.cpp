@@ -32,6 +32,7 @@ constexpr double kWarnAtHours = 48;
 constexpr int kDaysBesideArchive = 7;
 // What an exit gives to clips, once to write them and once to send them.
 constexpr Duration kClipsAtExit = 2s;
+constexpr Duration kLastCallsApart = 500ms;
 // After a stop of a whole site, every robot has a clip. While the radio is short they go so many
 // times slower, and so leave it to frames.
 constexpr int kClipsSlowBy = 20;
@@ -146,8 +147,8 @@ Custodian::Custodian(std::shared_ptr<io::Disk> disk, BootId boot, CustodySetting
                                                 std::bind_front(&Custodian::warn, this))),
       image_thread_(
           "leash-images", std::bind_front(&Custodian::warn, this),
-          [disk = disk_, settings = settings_, inbox = images_](LooseThread::Tether& tether) {
-            write_images(*disk, settings, *inbox, tether);
+          [disk = disk_, boot, settings = settings_, inbox = images_](LooseThread::Tether& tether) {
+            write_images(*disk, boot, settings, *inbox, tether);
           }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
@@ -157,6 +158,7 @@ void Custodian::begin_last_call() {
   if (settings_.archive.empty() || phase_ != Phase::kRunning) return;
   phase_ = Phase::kFinishing;
   last_call_ends_ = std::chrono::steady_clock::now() + settings_.last_call_within;
+  call_.request_stop();  // It may have died in silence.
   phase_changed_.notify_all();
 }
 
@@ -167,9 +169,11 @@ void Custodian::finish() {
   const auto is_over = [this] { return phase_ != Phase::kFinishing; };
   if (phase_changed_.wait_until(lock, last_call_ends_, is_over)) return;
   phase_ = Phase::kFinished;
+  call_.request_stop();
+  const std::string why = last_call_failed_;
   lock.unlock();
   segment_thread_.request_stop();
-  warn(fmt::format("{}: the archive did not take it all in time", kEndUnsent));
+  warn(fmt::format("{}: {}", kEndUnsent, why));
 }
 
 void Custodian::keep_image(log::Image image) {
@@ -197,14 +201,15 @@ void Custodian::set_key(const io::NodeKey& key) {
   key_ = key;
 }
 
-void Custodian::write_images(io::Disk& disk, const CustodySettings& settings, Images& inbox,
-                             LooseThread::Tether& tether) {
+void Custodian::write_images(io::Disk& disk, BootId boot, const CustodySettings& settings,
+                             Images& inbox, LooseThread::Tether& tether) {
   const std::stop_token stop = tether.stop();
   log::ImageRing ring(disk, settings.image_bytes);
   log::ImageBudget budget(io::system_clock().now(), settings.image_bytes_a_day);
   const auto check = [&](const Result<>& done) {
     if (!done) tether.warn("cannot keep images: " + done.error().message);
   };
+  log::ClipShelf old_clips(disk, boot, 0);
   auto sync_at = std::chrono::steady_clock::now();
   for (bool stopping = false; !stopping;) {
     tether.note_progress();
@@ -222,6 +227,7 @@ void Custodian::write_images(io::Disk& disk, const CustodySettings& settings, Im
     if (stopping || std::chrono::steady_clock::now() >= sync_at) {
       check(ring.sync());
       std::ignore = ring.leave_room(0);  // On a full disk no plan is admitted, so no image comes.
+      if (settings.clips.disk_bytes == 0) std::ignore = old_clips.leave_room();
       sync_at = std::chrono::steady_clock::now() + kImageSyncPeriod;
     }
   }
@@ -241,10 +247,12 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
     const bool is_last = phase_ == Phase::kFinishing;
+    call_ = {};
+    const std::stop_token dropped = call_.get_token();
     lock.unlock();
     std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
-      link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
+      link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped);
     }
     const std::uint64_t checks = archiver.checks();
     const std::uint64_t losses = archiver.losses();
@@ -254,9 +262,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     if (archiver.checks() != checks)
       clip_sender.ask_for(is_last ? Check::kSizes : Check::kOneChecksum);
     if (archiver.losses() != losses) clip_sender.ask_for(Check::kAllChecksums);
-    const bool has_more = link && !link->has_failed() && send_clips(clip_sender, *link, is_last);
+    const bool may_mend = is_last && !tended && (link->has_failed() || archiver.awaits_seal());
+    const bool has_more = link && !link->has_failed() && !may_mend &&
+                          send_clips(clip_sender, *link, is_last, dropped);
     link.reset();
-    if (!tended && !stop.stop_requested()) {
+    if (!tended && !may_mend && !dropped.stop_requested()) {
       warn(fmt::format("{}: {}", is_last ? kEndUnsent : "old logs are piling up",
                        tended.error().message));
     }
@@ -279,6 +289,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
                                                  : "make room, lower keep_days or add an archive"));
     }
     lock.lock();
+    if (may_mend) {
+      last_call_failed_ = tended.error().message;
+      phase_changed_.wait_for(lock, stop, kLastCallsApart, [] { return false; });
+      continue;
+    }
     if (is_last) phase_ = Phase::kFinished;
     phase_changed_.notify_all();
     if (has_more) continue;
@@ -290,7 +305,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
 
 // For one period at most, so that the log's next records never wait for a whole clip. True if the
 // next call should follow at once.
-bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last) {
+bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last,
+                           const std::stop_token& dropped) {
   if (is_last && clips_) clips_->await_end(kClipsAtExit);
   const Instant start = io::system_clock().now();
   const auto air_is_short = [&] { return start < air_short_until_.load(); };
@@ -300,7 +316,8 @@ bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last) 
     const std::lock_guard lock(mutex_);
     return io::system_clock().now() < start + turn && (is_last || phase_ == Phase::kRunning);
   });
-  if (!has_more) warn("a clip is not in the archive: " + has_more.error().message);
+  if (!has_more && !dropped.stop_requested())
+    warn("a clip is not in the archive: " + has_more.error().message);
   if (is_last && has_more.value_or(false))
     warn("a clip goes to the archive only at the next start");
   return has_more.value_or(false) && !air_is_short();

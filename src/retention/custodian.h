@@ -60,7 +60,8 @@ class Custodian {
             io::Warn warn);
   ~Custodian() { finish(); }
 
-  // For when the log has ended. The archive then has `last_call_within` to take the rest.
+  // For when the log has ended. The archive then has `last_call_within` to take the rest, in as
+  // many tries as fit.
   void begin_last_call();
   // Begins that call if need be, and waits for it.
   void finish();
@@ -78,10 +79,11 @@ class Custodian {
     std::vector<log::Image> waiting;
   };
 
-  static void write_images(io::Disk& disk, const CustodySettings& settings, Images& inbox,
-                           LooseThread::Tether& tether);
+  static void write_images(io::Disk& disk, BootId boot, const CustodySettings& settings,
+                           Images& inbox, LooseThread::Tether& tether);
   void archive_segments(const std::stop_token& stop);
-  bool send_clips(ClipSender& sender, ArchiveLink& link, bool is_last);
+  bool send_clips(ClipSender& sender, ArchiveLink& link, bool is_last,
+                  const std::stop_token& dropped);
   void warn(const std::string& sentence);
 
   const std::shared_ptr<io::Disk> disk_;
@@ -95,6 +97,8 @@ class Custodian {
   std::condition_variable_any phase_changed_;
   enum class Phase : std::uint8_t { kRunning, kFinishing, kFinished } phase_ = Phase::kRunning;
   std::chrono::steady_clock::time_point last_call_ends_;
+  std::stop_source call_;  // Ends the one that is under way.
+  std::string last_call_failed_ = "the archive did not take it all in time";
   io::NodeKey key_;
   io::Warnings warnings_;
 

@@ -220,6 +220,20 @@ TEST_F(Clips, OneThatOutgrowsTheShelfKeepsTheFramesNearestItsIncident) {
   }
 }
 
+TEST_F(Clips, AStopJustAfterAMarkDoesNotPushOutTheMark) {
+  settings_.disk_bytes = log::kMinClipsBytes;
+  boot();
+  film(30s, 65'000);
+  ASSERT_TRUE(mark());
+  film(2s, 65'000);
+  ASSERT_TRUE(halt());
+  film(20s, 65'000);
+  const std::vector<std::uint64_t> frames = kept();
+  for (Duration time = 28s; time <= 31s; time += kFramePeriod) {
+    ASSERT_THAT(frames, testing::Contains(time / kFramePeriod));
+  }
+}
+
 TEST_F(Clips, AFailedWriteLosesOnlyItsOwnFrames) {
   boot();
   film(30s);

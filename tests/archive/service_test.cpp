@@ -108,6 +108,37 @@ TEST_F(Archive, ACustodianGivesTheRingsRoomToTheLogThoughNoImageComes) {
   EXPECT_TRUE(files_of(disk) == written);
 }
 
+TEST_F(Archive, ACustodianGivesOldClipsRoomToTheLogThoughClipsAreOff) {
+  log::rig::put(disk, "0000000001-0000000000000004-0000000001.leashclip", "an old clip");
+  disk.set_full(true);
+  const Custodian custodian(lent(disk), BootId{4}, {.keep = std::chrono::days(30)}, key,
+                            [](const std::string&) {});
+  const auto has_clip = [&] { return disk.list().value().size() > written.size(); };
+  for (int i = 0; i < 3000 && has_clip(); ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(files_of(disk) == written);
+}
+
+TEST_F(Archive, TheLastCallWaitsForTheLogToBeSealedOrWarns) {
+  struct Slow : log::rig::FlakyDisk {
+    std::atomic<int> asks_left;
+    bool being_written(const std::string& /*name*/) override { return --asks_left >= 0; }
+  };
+  start();
+  for (const bool is_sealed : {false, true}) {
+    Slow slow;
+    slow.asks_left = is_sealed ? 3 : 1'000'000;
+    log::rig::Drive(slow, {.boot = 4}).run(5s);
+    std::vector<std::string> said;
+    Custodian(
+        lent(slow), BootId{4},
+        {.archive = address, .bytes_per_s = kUnpaced, .last_call_within = is_sealed ? 60s : 1s},
+        key, [&](const std::string& what) { said.push_back(what); })
+        .finish();
+    EXPECT_EQ(exists(config.folder / "pickers:7" / log::segment_name(1, BootId{4})), is_sealed);
+    EXPECT_EQ(said.empty(), is_sealed);
+  }
+}
+
 TEST_F(Archive, ClipsFollowTheLogAndGoFarSlowerWhileTheRadioIsShort) {
   const std::string clip = "0000000001-0000000000000004-0000000001.leashclip";
   log::rig::put(disk, "draft", std::string(300'000, 'x'));

@@ -1,14 +1,18 @@
 """The archive keeps up with a robot, and neither's files are open to other users."""
 import csv
 import json
+import re
 import shutil
 import signal
+import socket
 import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from rig import FRAME, ROOT, Kserve, get, need, now, slow, steady, wait_for
+from rig import FRAME, LEASH, ROOT, Kserve, free_port, get, need, now, slow, steady, wait_for
 
 
 @pytest.fixture
@@ -51,6 +55,53 @@ def test_the_archive_is_complete_after_a_clean_exit(site, archive, killed_first)
     assert site.leash("audit", robot.log, archive.log_of(robot)).returncode != 2
     (archive.folder / "newcomer").mkdir()
     assert site.leash("log", "verify", *archive.folder.iterdir()).returncode == 0
+
+
+def test_an_exit_leaves_a_dead_call_and_calls_until_the_archive_is_back(site, archive):
+    archive.kill()
+    with socket.create_server(("127.0.0.1", archive.port)) as listener:
+        listener.settimeout(40)
+        robot = site.robot(log=archive.line).drives()
+        dead = listener.accept()[0]
+        with ThreadPoolExecutor() as threads, dead:
+            status = threads.submit(robot.exit)
+            listener.accept()[0].close()
+            listener.close()
+            archive.start()
+            assert status.result() == 0
+    assert rows_in(site, archive.log_of(robot)) == robot.rows()
+
+
+def test_the_check_for_retiring_a_robot_fails_until_its_last_boot_is_archived(site, archive):
+    row = re.search(r"\| retire a robot .*", (ROOT / "docs/logs.md").read_text())[0]
+    on_robot, in_archive = re.findall("`(sha256sum .*?)`", row)
+
+    def check():
+        subprocess.run(on_robot, shell=True, cwd=robot.log, check=True, env={"HOME": site.folder})
+        return subprocess.run(in_archive, shell=True, cwd=archive.log_of(robot),
+                              env={"HOME": site.folder}).returncode
+
+    robot = site.robot(log=archive.line).drives()
+    robot.exit()
+    robot.start()
+    assert robot.drives().exit() == 0
+    assert check() == 0
+    max(archive.segments_of(robot)).unlink()
+    assert check() != 0
+
+
+def test_a_regions_archive_leaves_a_port_that_gets_no_answer(site):
+    with socket.socket(type=socket.SOCK_DGRAM) as silent:
+        silent.bind(("127.0.0.1", port := free_port()))
+        silent.settimeout(30)
+        site.keys("site", "--name", "leeds", "--planned-slots", 1, "--relay", f"127.0.0.1:{port}")
+        (site.folder / "region").mkdir()
+        shutil.copy(site.folder / "keyring.toml", site.folder / "region/leeds.toml")
+        site.spawn("archive", LEASH, "archive", site.write(
+            "archive.toml", 'hardware = "pretend"\nfolder = "archive"\nkeyring = "region"\n'
+                            f'listen = "127.0.0.1:{free_port()}"'))
+        first = silent.recvfrom(2000)[1]
+        assert wait_for(lambda: silent.recvfrom(2000)[1] != first, 30)
 
 
 def test_a_cut_in_a_retired_robots_last_segment_is_a_loss(site, archive):
