@@ -321,6 +321,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A parked robot's log missed a clock step for a minute](parked-clock-step-missed.md) | fixed |
 | [A printed time named the tick before it](printed-time-is-tick-before.md) | fixed |
 | [A pruned first boot of 0.3.0 was taken to follow a new disk's boot](old-boot-adopted-by-new-disk.md) | fixed |
+| [A region's archive never left its first port](region-archive-keeps-stale-port.md) | fixed |
 | [A remade log folder lost the speed limit and the overrun fault](restraints-lost-with-log-folder.md) | fixed |
 | [A restart can refill the budget for clips](restart-refills-clip-budget.md) | fixed |
 | [A restored backup made retention delete the newest records](restore-deletes-newest.md) | fixed |
@@ -331,6 +332,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot stood for minutes after a spell of slow syncs](slow-disk-spell-outlasts.md) | fixed |
 | [A robot with short boots never noticed damage in its archive](restarts-never-check-the-archive.md) | fixed |
 | [A running robot did not resend what its archive had lost](archive-loss-not-resent.md) | fixed |
+| [A second incident pushed out the first](stop-after-mark-pushes-out-the-mark.md) | fixed |
 | [A shorter second copy hid records](shorter-copy-hides-records.md) | fixed |
 | [A spare board put an archive out of order](spare-board-false-damage.md) | fixed |
 | [A start that wrote nothing made `log at` invent a repeated time](empty-boot-doubles-time.md) | fixed |
@@ -341,6 +343,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a new disk, drives that were pruned from the archive passed for no record](pruned-disk-passes-for-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [An archive that died before listing a segment said that the robot was killed there](unlisted-segment-ends-log.md) | fixed |
 | [An archive's open copy was trusted further than it went](open-copy-trusted-too-far.md) | fixed |
+| [An exit tried the archive only once](exit-tries-archive-once.md) | fixed |
 | [An export of a whole archive stopped with no word](archive-export-ends-silently.md) | fixed |
 | [An unwritable log folder did not make the constructor throw](unwritable-folder-does-not-throw.md) | fixed |
 | [Any folder with a manifest lost its last candidates](retired-robot-loses-last-ticks.md) | fixed |
@@ -352,6 +355,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Every local user could read logs and images](logs-readable-by-all.md) | fixed |
 | [Just after a copy's end, `log at` said that a driving robot stood](copy-end-says-standing.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [Logs of 0.3.0 gained candidates that it could never have sent](old-logs-gain-candidates.md) | fixed |
+| [Old clips kept a disk full after clips were turned off](clips-turned-off-keep-disk-full.md) | fixed |
 | [On a board with no battery clock, a lost boot passed as sound](unset-clock-hides-loss.md) | fixed |
 | [On a disk that was already full, the ring gave up nothing](full-disk-ring-keeps-all.md) | fixed |
 | [On a sound disk, a busy log dropped holds and speed limits](busy-log-drops-holds.md) | fixed |
@@ -369,6 +373,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Swapped boards still misled readers of an archive](spare-board-prune-false-damage.md) | fixed |
 | [The archive confirmed files that it had never synced](confirms-unsynced-copy.md) | fixed |
 | [The archive's default address failed without IPv6](archive-needs-ipv6.md) | fixed |
+| [The check for retiring a robot read only the archive](retire-check-passes-without-last-boot.md) | fixed |
 | [The documented check of a sound archive failed](archive-notes-break-verify.md) | fixed |
 | [The fleet manager heard of a pick's end before the log had it](pick-reported-before-it-is-logged.md) | fixed |
 | [The image ring took the last room of a nearly full disk](ring-fills-last-room.md) | fixed |
