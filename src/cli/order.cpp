@@ -1,4 +1,5 @@
 // `leash order`: the control room's orders to a fleet.
+#include <csignal>
 #include <functional>
 #include <memory>
 
@@ -27,6 +28,23 @@ Exit print_reply(const Reply& reply, bool json) {
   for (const std::string& problem : reply.problems) fmt::print(stderr, "leash: {}\n", problem);
   if (reply.outcome == Reply::Outcome::kFailed) return Exit::kFleetFault;
   return reply.outcome == Reply::Outcome::kWell ? Exit::kWell : Exit::kFleetWarning;
+}
+
+volatile std::sig_atomic_t interruption = 0;
+
+// A command that is broken off may have left an order in force, so it still says what it did.
+Result<Exit> carry_out(Result<Reply> (*act)(const OrderFlags&), OrderFlags& flags) {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    if (std::signal(signal, [](int caught) { interruption = caught; }) == SIG_IGN)
+      std::signal(signal, SIG_IGN);
+  }
+  flags.caller.is_interrupted = [] { return interruption != 0; };
+  const Exit exit = print_reply(TRY(act(flags)), flags.json);
+  if (interruption != 0) {
+    std::signal(interruption, SIG_DFL);
+    std::raise(interruption);
+  }
+  return exit;
 }
 
 // A flag with an empty value, as from an unset variable, must not widen the order to all robots.
@@ -99,7 +117,7 @@ void add_order(CLI::App& app) {
     CLI::App& verb = add_command(
         order, name, summary,
         fmt::format("leash order {} {} --relay 10.0.0.7:7300 --key night-shift.key", name, example),
-        [=]() -> Result<Exit> { return print_reply(TRY(act(*flags)), flags->json); });
+        [=] { return carry_out(act, *flags); });
     verb.add_option("--relay", flags->caller.relays,
                     "HOST:PORT of a relay. One that is up is enough to find the others")
         ->envname("LEASH_RELAY")

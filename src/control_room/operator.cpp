@@ -24,20 +24,24 @@ class Call {
  public:
   static Result<std::unique_ptr<Call>> open(const Operator& caller, const Manner& manner);
 
-  Call(io::NodeKey key, orders::Seeds seeds, Manner manner)
-      : key_(std::move(key)), seeds_(std::move(seeds)), manner_(std::move(manner)) {
+  Call(io::NodeKey key, orders::Seeds seeds, Manner manner, std::function<bool()> is_interrupted)
+      : key_(std::move(key)),
+        seeds_(std::move(seeds)),
+        manner_(std::move(manner)),
+        is_interrupted_(std::move(is_interrupted)) {
     network_.drive(messenger_);
   }
   ~Call() { messenger_.hang_up(); }
 
   Round run(Errand errand) {
-    errand.patience = from_seconds(manner_.timeout_s);
+    errand.patience = is_interrupted_() ? 0s : from_seconds(manner_.timeout_s);
     messenger_.begin(loop_.clock().now(), std::move(errand));
     network_.reschedule();
     stop_once_done();
     loop_.run();
     Round round{messenger_.errand(), messenger_.findings(), warnings_};
-    if (!is_for_region(round.errand.site)) return round;
+    const bool lifts_regions = round.errand.lift && round.errand.lift->order().regional();
+    if (!is_for_region(round.errand.site) && !lifts_regions) return round;
     for (const Findings& site : round.sites) {
       for (const std::string& other : site.region) {
         if (!seeds_.contains(other)) round.beyond_key.insert(other);
@@ -80,12 +84,13 @@ class Call {
     return run({.lift = lift_of(order), .skips = skips});
   }
 
-  // To the sites that are known to lack it, if there are any. A relay takes only what the caller
-  // has signed.
-  std::optional<Round> copy(wire::Order order, const Round& reading) {
+  // To each site that has caught up, since one that has the order may have it on too few disks. A
+  // copy that is `unasked` goes only to those that lack it. A relay takes only what the caller has
+  // signed.
+  std::optional<Round> copy(wire::Order order, const Round& reading, bool unasked) {
     std::set<std::string> skips;
     for (const Findings& site : reading.sites) {
-      if (!site.caught_up || site.book.find(orders::id_of(order)) != nullptr)
+      if (!site.caught_up || (unasked && site.checked.find(orders::id_of(order)) != nullptr))
         skips.insert(site.site);
     }
     if (skips.size() == reading.sites.size()) return {};
@@ -94,7 +99,12 @@ class Call {
     return run({.give = order,
                 .roll_call = manner_.wait ? std::optional(order) : std::nullopt,
                 .skips = skips,
-                .wait = manner_.wait});
+                .wait = manner_.wait,
+                .unasked = unasked});
+  }
+
+  [[nodiscard]] bool is_for_region(const std::string& site) const {
+    return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
   }
 
  private:
@@ -105,17 +115,14 @@ class Call {
     return entry;
   }
 
-  [[nodiscard]] bool is_for_region(const std::string& site) const {
-    return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
-  }
-
   void stop_once_done() {
-    messenger_.done() ? loop_.stop() : timer_.set(loop_.clock().now() + 2ms);
+    messenger_.done() || is_interrupted_() ? loop_.stop() : timer_.set(loop_.clock().now() + 2ms);
   }
 
   const io::NodeKey key_;
   const orders::Seeds seeds_;
   const Manner manner_;
+  const std::function<bool()> is_interrupted_;
   std::vector<std::string> warnings_;
   io::Loop loop_;
   const std::unique_ptr<io::Socket> socket_ = or_throw(io::open_udp(loop_, "[::]:0"));
@@ -141,7 +148,7 @@ Result<std::unique_ptr<Call>> Call::open(const Operator& caller, const Manner& m
     return fail("give the address of a relay, such as --relay 10.0.0.7:7300");
   }
   if (seeds.empty()) seeds[""] = caller.relays;
-  return std::make_unique<Call>(key, seeds, manner);
+  return std::make_unique<Call>(key, seeds, manner, caller.is_interrupted);
 }
 
 Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) const {
@@ -158,19 +165,32 @@ Result<Reply> give(const Operator& caller, const wire::Order& order, const Robot
   return reply_to_change(call->give(TRY(call->complete(order, robots)), manner.wait));
 }
 
+Result<Reply> fail_for_lack_of(const std::string& version, const std::string& site,
+                               const std::set<std::string>& served) {
+  return fail("no server{} has the version {}, only [{}]; start one, or add --force",
+              site.empty() ? "" : " at " + site, in_quotes(version), each_in_quotes(served));
+}
+
 bool all_caught_up(const Round& round) {
   return std::ranges::all_of(round.sites, &Findings::caught_up);
 }
 
-bool is_lifted_anywhere(const Round& reading, orders::Id id) {
-  return std::ranges::any_of(reading.sites,
-                             [&](const Findings& site) { return site.book.is_lifted(id); });
+// Otherwise some relay may have an order that was never confirmed.
+bool all_have_answered(const Round& round) {
+  return std::ranges::all_of(
+      round.sites, [](const Findings& site) { return site.caught_up && site.unheard.empty(); });
 }
 
-std::map<orders::Id, wire::Order> in_force_anywhere(const Round& reading) {
+bool is_lifted_anywhere(const Round& reading, orders::Id id) {
+  return std::ranges::any_of(reading.sites,
+                             [&](const Findings& site) { return site.checked.is_lifted(id); });
+}
+
+std::map<orders::Id, wire::Order> in_force_anywhere(
+    const Round& reading, orders::Book Findings::*book = &Findings::checked) {
   std::map<orders::Id, wire::Order> all;
   for (const Findings& site : reading.sites) {
-    for (const wire::Order& order : site.book.orders()) {
+    for (const wire::Order& order : (site.*book).orders()) {
       wire::Order& known = all.try_emplace(orders::id_of(order), order).first->second;
       if (order.first_by().empty()) known = order;
     }
@@ -181,7 +201,10 @@ std::map<orders::Id, wire::Order> in_force_anywhere(const Round& reading) {
 bool has_regions_orders(const Findings& site, const Round& reading) {
   return reading.beyond_key.empty() && all_caught_up(reading) &&
          std::ranges::all_of(in_force_anywhere(reading), [&](const auto& entry) {
-           return !entry.second.regional() || site.book.find(entry.first) != nullptr;
+           const wire::Order& order = entry.second;
+           const bool may_be_regional =
+               order.has_regional() ? order.regional() : order.robots().site().empty();
+           return !may_be_regional || site.checked.find(entry.first) != nullptr;
          });
 }
 
@@ -219,9 +242,12 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
       order.set_rank(std::max(order.rank(), other.rank() + 1));
     }
   }
-  if (!served.contains(version) && !manner.force) {
-    return fail("no server has the version {}, only [{}]; start one, or add --force",
-                in_quotes(version), each_in_quotes(served));
+  if (!served.contains(version) && !manner.force) return fail_for_lack_of(version, "", served);
+  // A site's robots stand unless its own relays hear a server of the last resort.
+  const std::string& needed = fallback.empty() ? version : fallback;
+  for (const Findings& site : before.sites) {
+    if (std::ranges::count(site.versions, needed) == 0 && !manner.force)
+      return fail_for_lack_of(needed, site.site, {site.versions.begin(), site.versions.end()});
   }
   return reply_to_change(call->give(order, manner.wait));
 }
@@ -245,14 +271,14 @@ Result<Reply> Operator::lift(const std::string& id, const Manner& manner) const 
   const auto call = TRY(Call::open(*this, manner));
   TRY(orders::check(call->sign()));
   const Round before = call->run({.seeks = orders::id_of(order)});
-  const auto in_force = in_force_anywhere(before);
+  const auto in_force = in_force_anywhere(before, &Findings::book);
   if (const auto found = in_force.find(orders::id_of(order)); found != in_force.end()) {
     return reply_to_change(call->lift(found->second));
   }
   if (manner.force || is_lifted_anywhere(before, orders::id_of(order))) {
     return reply_to_change(call->lift(order));
   }
-  if (!all_caught_up(before)) return reply_to_no_change(before);
+  if (!all_have_answered(before)) return reply_to_no_change(before);
   return fail(
       "no relay knows the order {}; see `leash order list`. If a robot obeys it, add --force", id);
 }
@@ -267,12 +293,14 @@ Result<Reply> Operator::repeat(const std::string& id, const Manner& manner) cons
   }
   const auto in_force = in_force_anywhere(reading);
   if (!in_force.contains(sought)) {
-    if (!all_caught_up(reading)) return reply_to_no_change(reading);
+    if (!all_have_answered(reading)) return reply_to_no_change(reading);
     return fail("no relay knows the order {}; see `leash order list`", id);
   }
   const wire::Order& order = in_force.at(sought);
   if (!order.robots().site().empty()) return fail("{} is for {} alone", id, order.robots().site());
-  return reply_to_repeat(order, reading, call->copy(order, reading));
+  if (order.regional() && !call->is_for_region(""))
+    return fail("{} is for the whole region, and this key is not; use one for all sites", id);
+  return reply_to_repeat(order, reading, call->copy(order, reading, false));
 }
 
 Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) const {
@@ -284,9 +312,15 @@ Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) con
   const auto call = TRY(Call::open(*this, manner));
   const Round reading = call->run({});
   std::vector<Reply> replies;
-  for (const auto& [id, order] : in_force_anywhere(reading)) {
-    if (!order.regional() || !orders::restrains(order) || is_lifted_anywhere(reading, id)) continue;
-    if (const auto copied = call->copy(order, reading)) replies.push_back(reply_to_change(*copied));
+  const auto in_force = in_force_anywhere(reading);
+  for (const bool holds : {true, false}) {
+    for (const auto& [id, order] : in_force) {
+      if (!order.regional() || !orders::restrains(order) || orders::holds(order) != holds ||
+          is_lifted_anywhere(reading, id))
+        continue;
+      if (const auto copied = call->copy(order, reading, true))
+        replies.push_back(reply_to_change(*copied));
+    }
   }
   for (const Findings& site : reading.sites) {
     for (const wire::Order& order : site.book.orders()) {

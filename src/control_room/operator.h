@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +40,9 @@ struct Reply {
 struct Operator {
   std::filesystem::path key_file;
   std::vector<std::string> relays;  // A key for several sites has their addresses itself.
+  // A call asks it every few milliseconds. From then on, the call sends nothing, and says how far
+  // it has got.
+  std::function<bool()> is_interrupted = [] { return false; };
 
   [[nodiscard]] Result<Reply> hold(const Robots& robots, const Manner& manner) const;
   [[nodiscard]] Result<Reply> limit(double m_s, const Robots& robots, const Manner& manner) const;

@@ -82,7 +82,10 @@ struct Complaints {
       add(Reply::Outcome::kFailed,
           "no relay answered. Check the address, that the key is not revoked, and that the relays "
           "run a later release than 0.4.0");
-      for (const std::string& warning : round.warnings) add({}, warning);
+      // These may be of any site.
+      for (const std::string& warning : round.warnings) {
+        if (std::ranges::count(reply.problems, warning) == 0) reply.problems.push_back(warning);
+      }
     }
     for (const std::string& trouble : site.troubles) add({}, trouble);
     return !site.relays.empty();
@@ -92,10 +95,10 @@ struct Complaints {
 void check_key(const Round& round, Reply& reply) {
   if (round.beyond_key.empty()) return;
   reply.outcome = Reply::Outcome::kFailed;
-  reply.problems.push_back(fmt::format(
-      "this key does NOT reach {}. Issue the key again. If that site has left the region, install "
-      "each other site's keyring",
-      fmt::join(round.beyond_key, ", ")));
+  reply.problems.push_back(
+      fmt::format("this key does NOT reach {}. Use a key that was issued for all sites since that "
+                  "site joined. If it has left the region, install each other site's keyring",
+                  fmt::join(round.beyond_key, ", ")));
 }
 
 void check_reading(const Round& reading, Reply& reply) {
@@ -133,7 +136,12 @@ std::string excuse_of(const Answering& robot, const orders::Errand& errand) {
   if (errand.clears() && robot.state() == Answering::TOO_OLD) {
     return "it runs 0.4.0 or 0.5.0, so clear any fault on the robot itself";
   }
+  if (robot.has_lift()) {
+    return "it has this order's lift from another site, and gets no plans; give the order anew";
+  }
   if (errand.clears() && robot.state() == Answering::SLOWING) {
+    if (robot.fault_age_us() == 0)
+      return "its base's fault may be later than this command, and stands";
     return fmt::format(
         "its base's fault is not seen to be cleared{}",
         orders::has_area(*errand.give) ? ". An area clears no robot that has no position" : "");
@@ -143,6 +151,8 @@ std::string excuse_of(const Answering& robot, const orders::Errand& errand) {
            "know where it is";
   }
   if (robot.state() == Answering::SLOWING) return "it has the order, and is not yet seen to slow";
+  if (robot.from_file())
+    return "it has not confirmed the order, and was last heard before the relays started";
   return fmt::format("it has not confirmed the order, and was last heard {:.1f} s ago",
                      robot.silent_ms() / 1e3);
 }
@@ -198,7 +208,7 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
     complaints.name(site.unreached, "these relays cannot be asked from here about their robots");
   }
   const std::size_t all = obeying.size() + others.size();
-  if (round.errand.skips.empty()) check_names(round, reply);
+  if (round.errand.give->first_by().empty()) check_names(round, reply);
   if (all == 0 && reply.problems.empty()) {
     reply.problems.emplace_back("the order is for none of the robots that the relays hear now");
   }
@@ -223,7 +233,7 @@ Reply add_change(const Round& round, Reply reply) {
     const Complaints complaints{reply, site};
     if (complaints.check_reach(round) && (!errand.clears() || site.refused))
       check_durable(complaints);
-    if (round.sites.size() > 1 && site.relays.empty()) {
+    if (round.sites.size() > 1 && (site.relays.empty() || site.refused)) {
       complaints.add({}, "it has NOT arrived. " + how_to_reach_a_missed_site(errand));
     }
     if (errand.clears()) continue;
@@ -250,7 +260,10 @@ Reply add_change(const Round& round, Reply reply) {
 }  // namespace
 
 Reply reply_to_change(const Round& round) {
-  if (round.errand.give && !round.errand.give->has_id()) return reply_to_no_change(round);
+  const bool may_have_changed =
+      round.errand.clears() ? round.errand.give->has_id()
+                            : std::ranges::any_of(round.sites, &orders::Findings::may_have_changed);
+  if (!may_have_changed) return reply_to_no_change(round);
   Reply reply;
   check_key(round, reply);
   return add_change(round, reply);
@@ -261,7 +274,8 @@ Reply reply_to_repeat(const wire::Order& order, const Round& reading,
   Reply reply;
   check_reading(reading, reply);
   reply = add_change(copied.value_or(Round{{.give = order}}), reply);
-  if (reply.outcome != Reply::Outcome::kFailed) reply.text += "It is in force at every site.\n";
+  if (reply.outcome != Reply::Outcome::kFailed)
+    reply.text += "It is in force at every site of this key.\n";
   return reply;
 }
 
@@ -278,18 +292,28 @@ Reply reply_to_list(const Round& reading) {
     wire::History::Entry entry;
     std::vector<std::string> sites;  // At which it is in force.
   };
-  std::map<std::pair<std::int64_t, orders::Id>, Listed> all;  // The oldest first.
+  std::map<orders::Id, Listed> by_id;
   const auto place = [&](const wire::Order& order) -> Listed& {
-    return all[{order.given().unix_ms(), orders::id_of(order)}];
+    return by_id[orders::id_of(order)];
   };
   for (const orders::Findings& site : reading.sites) {
-    for (const auto& entry : site.history.message().entries()) place(entry.order()).entry = entry;
+    // A site that never had an order knows only its id.
+    for (const auto& entry : site.history.message().entries()) {
+      wire::History::Entry& known = place(entry.order()).entry;
+      if (entry.order().has_given() || !known.order().has_given())
+        *known.mutable_order() = entry.order();
+      if (!known.has_lifted() || entry.lifted().unix_ms() < known.lifted().unix_ms())
+        *known.mutable_lifted() = entry.lifted();
+    }
     for (const wire::Order& order : site.book.orders()) {
       auto& [entry, sites] = place(order);
       if (sites.empty() || order.first_by().empty()) *entry.mutable_order() = order;
       if (sites.empty() || sites.back() != site.site) sites.push_back(site.site);
     }
   }
+  std::multimap<std::int64_t, Listed> all;  // The oldest first.
+  for (const Listed& one : std::views::values(by_id))
+    all.emplace(one.entry.order().given().unix_ms(), one);
   Reply reply;
   check_reading(reading, reply);
   Json list = Json::array();

@@ -14,9 +14,9 @@ struct Round {
 };
 
 Reply reply_to_change(const Round& round);
-// The relays could not say what is in force, so the command went no further.
+// The relays could not say what is in force, or none has taken the change.
 Reply reply_to_no_change(const Round& reading);
-// Without `copied`, no site was known to lack the order.
+// Without `copied`, no site has caught up.
 Reply reply_to_repeat(const wire::Order& order, const Round& reading,
                       const std::optional<Round>& copied);
 Reply reply_to_list(const Round& reading);

@@ -193,8 +193,9 @@ bool is_left_out_entry(std::string_view entry_name) {
 }
 
 bool lists_operator(const Keyring& keyring) {
-  return std::ranges::any_of(
-      keyring.nodes, [](const auto& entry) { return entry.second.role == wire::Role::kOperator; });
+  return keyring.joined > 0 || std::ranges::any_of(keyring.nodes, [](const auto& entry) {
+           return entry.second.role == wire::Role::kOperator;
+         });
 }
 
 std::size_t count_nodes(const Keyring& keyring) {

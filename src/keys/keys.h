@@ -119,7 +119,7 @@ bool is_retired_secret(std::string_view entry_name);
 std::string left_out_entry(std::string_view node_name);
 bool is_left_out_entry(std::string_view entry_name);
 std::size_t count_nodes(const Keyring& keyring);
-// Even a revoked one, whose orders may stand.
+// Even a revoked one, whose orders may stand, or that of a region which this site has joined.
 bool lists_operator(const Keyring& keyring);
 
 // The secret behind a claim, or why the keyring refuses it.

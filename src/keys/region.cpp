@@ -46,10 +46,33 @@ Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringRea
   return region;
 }
 
-void introduce_sites(Region& region) {
+bool has_regions_operator(const Keyring& keyring) {
+  return std::ranges::any_of(keyring.nodes, [](const auto& entry) {
+    return entry.second.role == wire::Role::kOperator && entry.second.sharing == Sharing::kAllSites;
+  });
+}
+
+void mark_as_joining(Keyring& keyring) { keyring.joined = secret_id(random_secret()) | 1; }
+
+std::string introduce_sites(Region& region, std::string_view just_named) {
   std::vector<std::string> sites;
-  for (const auto& [file, keyring] : region) sites.push_back(keyring.site.name);
+  std::string news;
+  for (auto& [file, keyring] : region) {
+    const std::string& name = sites.emplace_back(keyring.site.name);
+    std::vector<std::string> listed;
+    for (const auto& [other_file, other] : region) {
+      if (other_file != file && has_regions_operator(other))
+        listed.insert(listed.end(), other.region.begin(), other.region.end());
+    }
+    if (name == just_named || listed.empty() || std::ranges::count(listed, name) > 0) continue;
+    mark_as_joining(keyring);
+    news += fmt::format(
+        "{} joins the region. Install {} there, and it holds its robots until it has the region's "
+        "orders.\n",
+        name, file.filename().string());
+  }
   for (auto& [file, keyring] : region) keyring.region = sites;
+  return news;
 }
 
 const Keyring* find_site(const Region& region, const Claim& claim) {

@@ -23,8 +23,12 @@ using Region = std::vector<KeyringFile>;
 using KeyringReader = std::function<Result<Keyring>(const std::filesystem::path&)>;
 Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringReader& read);
 
-// Lets each keyring list the sites of all.
-void introduce_sites(Region& region);
+bool has_regions_operator(const Keyring& keyring);
+// From now on the site holds its robots, until it has the region's orders.
+void mark_as_joining(Keyring& keyring);
+// Lets each keyring list the sites of all. A site that the others did not list is joining, unless
+// it is the one that was `just_named`. Returns a line on each of those.
+std::string introduce_sites(Region& region, std::string_view just_named = {});
 
 // The one with the secret that the claim names. Null if there is none.
 const Keyring* find_site(const Region& region, const Claim& claim);

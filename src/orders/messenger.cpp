@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/random.h"
@@ -17,16 +18,19 @@ constexpr Duration kRoundPeriod = 50ms;
 constexpr Duration kRedialAfter = 1s;
 // For which a site's other relays are waited for, once one has answered.
 constexpr Duration kStragglersWait = 1500ms;
-// A robot's standby relay hears it less often, and knows less of where it is.
-constexpr std::uint32_t kElsewhereCountsForMs = 3000;
+constexpr Duration kUnaskedWait = 300ms;
 
-void merge_robot(Findings::Robot& known, const Findings::Robot& other) {
-  const auto age = [](const Findings::Robot& robot) {
-    return std::uint64_t{robot.silent_ms()} + (robot.elsewhere() ? 0 : kElsewhereCountsForMs);
+// Of two relays' words on one robot.
+bool outranks(const Findings::Robot& word, const Findings::Robot& known) {
+  // A relay of b9fe3438 names no boot.
+  const bool one_boot = word.boot() == known.boot() || word.boot() == 0 || known.boot() == 0;
+  const auto rank = [&](const Findings::Robot& robot) {
+    const bool has_answered = robot.state() != Findings::Robot::UNHEARD || robot.elsewhere();
+    return std::tuple(word.boot() == known.boot() && robot.signed_off(), one_boot && has_answered,
+                      !robot.from_file(), robot.from_file() ? 0 : -std::int64_t{robot.silent_ms()},
+                      !robot.elsewhere());
   };
-  const auto state = std::max(known.state(), other.state());
-  if (age(other) < age(known)) known = other;
-  known.set_state(state);
+  return rank(word) > rank(known);
 }
 
 }  // namespace
@@ -77,7 +81,10 @@ void Messenger::start_afresh(Instant now) {
   for (Site& site : std::views::values(sites_)) {
     site.first_report = kNever;
     site.clearing = {};
-    for (Line& line : std::views::values(site.lines)) line.report.reset();
+    for (Line& line : std::views::values(site.lines)) {
+      line.report.reset();
+      line.was_told = line.has_taken = false;
+    }
   }
   next_round_ = now;
   on_timer(now);
@@ -157,7 +164,8 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
     return start_afresh(now);
   }
   site.first_report = std::min(site.first_report, now);
-  if (errand_.clears()) site.clearing.on_report(report);
+  if (errand_.clears()) site.clearing.on_report(report, now - began_);
+  line.has_taken |= report.refusal().empty();
   line.report = std::move(report);
   const auto settled = [&](const std::string& each) { return is_settled(now, each); };
   const std::optional<Id> sought = errand_.seeks;
@@ -211,7 +219,9 @@ void Messenger::ask(const Site& site, Line& line) {
     }
   } else if (errand_.give) {
     *request.mutable_give() = *errand_.give;
+    request.set_unasked(errand_.unasked);
   }
+  line.was_told |= request.has_give() || request.has_lift();
   line.channel->send(message);
 }
 
@@ -221,9 +231,11 @@ Findings Messenger::findings_at(const std::string& name) const {
   std::size_t refusals = 0;
   for (const auto& [address, line] : sites_.at(name).lines) {
     if (line.is_seed && !line.report) found.silent_seeds.push_back(address);
+    found.may_have_changed |= line.was_told && (line.has_taken || !line.report);
     if (!line.report || !answered.insert(line.name).second) continue;
     const wire::OrderReport& report = *line.report;
     found.book.merge(line.book.message());
+    if (!report.catching_up()) found.checked.merge(line.book.message());
     found.history.merge(line.history.message());
     found.caught_up |= !report.catching_up();
     found.versions.insert(found.versions.end(), report.versions().begin(), report.versions().end());
@@ -236,7 +248,8 @@ Findings Messenger::findings_at(const std::string& name) const {
       found.relays[holder.name()] = std::max(found.relays[holder.name()], holder.state());
     }
     for (const Findings::Robot& robot : report.robots()) {
-      merge_robot(found.robots.try_emplace(robot.name(), robot).first->second, robot);
+      Findings::Robot& known = found.robots.try_emplace(robot.name(), robot).first->second;
+      if (outranks(robot, known)) known = robot;
     }
   }
   for (Findings::Robot& robot : std::views::values(found.robots)) {
@@ -245,9 +258,9 @@ Findings Messenger::findings_at(const std::string& name) const {
   }
   for (const std::string& robot : found.elsewhere) found.robots.erase(robot);
   for (const auto& [relay, state] : found.relays) {
-    if (state >= Findings::Holder::UNSAVED && !answered.contains(relay)) {
-      found.unreached.push_back(relay);
-    }
+    if (answered.contains(relay)) continue;
+    if (state >= Findings::Holder::UNSAVED) found.unreached.push_back(relay);
+    if (state == Findings::Holder::UNHEARD) found.unheard.push_back(relay);
   }
   found.refused = refusals > 0 && refusals == answered.size();
   return found;
@@ -267,7 +280,11 @@ bool Messenger::is_settled(Instant now, const std::string& site) const {
   if (first_report == kNever) return false;
   const Findings found = findings_at(site);
   const bool waited = now - first_report > kStragglersWait;
-  const bool all_heard = waited || found.unreached.empty();
+  const bool all_heard =
+      waited || (found.unreached.empty() && (found.unheard.empty() || found.silent_seeds.empty()));
+  if (errand_.unasked)
+    return found.durable() || found.refused || now - first_report > kUnaskedWait ||
+           !found.unheard.empty();
   if (found.refused || !(errand_.give || errand_.lift)) return all_heard && found.caught_up;
   if (errand_.clears()) return found.all_obey();
   if (errand_.roll_call && !all_heard) return false;

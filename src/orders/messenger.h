@@ -26,7 +26,8 @@ struct Errand {
   std::string site;                      // Empty: all. A lift is offered to the others too.
   std::set<std::string> skips;           // Sites.
   bool history = false;
-  bool wait = false;  // Until every robot that the order is for obeys.
+  bool wait = false;     // Until every robot that the order is for obeys.
+  bool unasked = false;  // As in OrderRequest. Others may follow, so it hardly waits for disks.
   Duration patience = 5s;
 
   [[nodiscard]] bool clears() const { return give && give->kind() == wire::Order::CLEAR; }
@@ -39,10 +40,12 @@ struct Findings {
 
   std::string site;
   Book book;
+  Book checked;  // From the relays that have caught up. No withdrawn key has changed it.
   History history;
   std::map<std::string, Holder::State> relays;  // Empty if none has answered.
   std::vector<std::string> unreached;           // Relays that only other relays hear.
   std::vector<std::string> silent_seeds;
+  std::vector<std::string> unheard;   // Relays that neither answer nor are heard.
   std::vector<std::string> troubles;  // Refusals and failing disks, as sentences.
   std::vector<std::string> versions;
   std::set<std::string> region;  // The sites that their keyrings list.
@@ -50,6 +53,7 @@ struct Findings {
   std::vector<std::string> elsewhere;  // Robots that the order chooses, and does not bind now.
   bool caught_up = false;              // Some relay that answered has.
   bool refused = false;                // By every relay that answered.
+  bool may_have_changed = false;  // Some relay was sent the order or lift, and has not refused it.
 
   [[nodiscard]] std::vector<std::string> relays_that_are(Holder::State state) const;
   // The order or lift is on two relays' disks, or on that of the only relay.
@@ -89,6 +93,8 @@ class Messenger final : public wire::Node {
     Book book;
     History history;
     std::optional<wire::OrderReport> report;  // The latest on this errand.
+    bool was_told = false;                    // Of the order or lift.
+    bool has_taken = false;
   };
   struct Site {
     std::map<std::string, Line> lines;  // By address.

@@ -16,13 +16,29 @@ using control_room::Reply;
 using control_room::Robots;
 
 // The JSON that the command would print, as Python's values.
-py::object carry_out(const std::function<Result<Reply>()>& command) {
+py::object carry_out(Operator caller,
+                     const std::function<Result<Reply>(const Operator&)>& command) {
+  std::optional<py::error_already_set> interruption;
+  caller.is_interrupted = [&] {
+    const py::gil_scoped_acquire python;
+    if (!interruption && PyErr_CheckSignals() != 0) interruption.emplace();
+    return interruption.has_value();
+  };
+  // Only the main thread gets signals.
+  const py::object threading = py::module_::import("threading");
+  if (!threading.attr("current_thread")().is(threading.attr("main_thread")()))
+    caller.is_interrupted = Operator().is_interrupted;
   const Result<Reply> reply = [&] {
     const py::gil_scoped_release others_may_run;
-    return command();
+    return command(caller);
   }();
+  py::object result = py::module_::import("json").attr("loads")(reply ? reply->json : "null");
+  if (interruption) {
+    interruption->value().attr("result") = result;
+    interruption->restore();
+    throw py::error_already_set();
+  }
   if (!reply) throw py::value_error(reply.error().message);
-  py::object result = py::module_::import("json").attr("loads")(reply->json);
   if (reply->outcome == Reply::Outcome::kWell) return result;
   std::string words;
   for (const std::string& problem : reply->problems) words += (words.empty() ? "" : "; ") + problem;
@@ -42,8 +58,8 @@ void bind_verb(py::class_<Operator>& type, const char* name, auto act, const aut
             const decltype(Robots::site)& site, const decltype(Robots::names)& names,
             std::optional<double> percent, const decltype(Robots::area)& area, bool wait,
             double timeout) {
-        return carry_out([&] {
-          return act(self, Robots{all, site, names, percent, area},
+        return carry_out(self, [&](const Operator& caller) {
+          return act(caller, Robots{all, site, names, percent, area},
                      Manner{.why = why, .wait = wait, .timeout_s = timeout}, own...);
         });
       },
@@ -83,20 +99,25 @@ void bind_operator(py::module_& module) {
       "lift",
       [](const Operator& self, const std::string& id, const std::string& why, bool force,
          double timeout) {
-        return carry_out(
-            [&] { return self.lift(id, {.why = why, .force = force, .timeout_s = timeout}); });
+        return carry_out(self, [&](const Operator& caller) {
+          return caller.lift(id, {.why = why, .force = force, .timeout_s = timeout});
+        });
       },
       "id"_a, py::kw_only(), "why"_a = "", "force"_a = false, "timeout"_a = Manner().timeout_s);
   type.def(
       "repeat",
       [](const Operator& self, const std::string& id, bool wait, double timeout) {
-        return carry_out([&] { return self.repeat(id, {.wait = wait, .timeout_s = timeout}); });
+        return carry_out(self, [&](const Operator& caller) {
+          return caller.repeat(id, {.wait = wait, .timeout_s = timeout});
+        });
       },
       "id"_a, py::kw_only(), "wait"_a = false, "timeout"_a = Manner().timeout_s);
   type.def(
       "list",
       [](const Operator& self, bool history, double timeout) {
-        return carry_out([&] { return self.list(history, {.timeout_s = timeout}); });
+        return carry_out(self, [&](const Operator& caller) {
+          return caller.list(history, {.timeout_s = timeout});
+        });
       },
       py::kw_only(), "history"_a = false, "timeout"_a = Manner().timeout_s);
 }

@@ -179,7 +179,7 @@ std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys, std::string_v
 // of it only once it does. But it learns of new names first, so that each key can be revoked.
 Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   const std::set names(arguments.names.begin(), arguments.names.end());
-  if (fs::is_directory(arguments.keyring)) io::introduce_sites(keyrings);
+  std::string done = fs::is_directory(arguments.keyring) ? io::introduce_sites(keyrings) : "";
   Keyrings planned = keyrings;
   for (auto& [file, keyring] : planned) {
     const io::IssuedNames issued = TRY(issued_names(file, keyring));
@@ -217,7 +217,6 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   for (const auto& [file, keyring] : with_names) TRY(store(file, keyring));
 
   const std::vector<Result<>> results = write_keys(keys, keyrings.front().keyring.site.name);
-  std::string done;
   for (std::size_t i = 0; i < results.size(); ++i) {
     if (!results[i]) continue;
     const io::NodeKey& key = keys[i].second;

@@ -46,10 +46,7 @@ bool is_beside_an_operator(const fs::path& master) {
   for (const auto& entry : fs::directory_iterator(fs::absolute(master).parent_path())) {
     if (entry.path().extension() != ".toml") continue;
     const Result<io::Keyring> other = parse_file(entry.path());
-    if (!other) continue;
-    for (const auto& [name, node] : other->nodes) {
-      if (node.role == wire::Role::kOperator && node.sharing == io::Sharing::kAllSites) return true;
-    }
+    if (other && io::has_regions_operator(*other)) return true;
   }
   return false;
 }
@@ -59,14 +56,15 @@ Result<Keyrings> region_around(const fs::path& master) {
   return io::read_keyrings(fs::absolute(master).parent_path(), parse_file);
 }
 
-Result<> introduce_to_region(const fs::path& master) {
+Result<> introduce_to_region(const fs::path& master, std::string_view just_named) {
   const Result<Keyrings> before = region_around(master);
   if (!before) return {};
   Keyrings region = *before;
-  io::introduce_sites(region);
+  fmt::print("{}", io::introduce_sites(region, just_named));
   for (std::size_t i = 0; i < region.size(); ++i) {
     const auto& [file, keyring] = region[i];
-    if (keyring.region == (*before)[i].keyring.region) continue;
+    const io::Keyring& was = (*before)[i].keyring;
+    if (keyring.region == was.region && keyring.joined == was.joined) continue;
     TRY(store(file, keyring));
     if (file.filename() == master.filename()) continue;
     fmt::print("Install {} at its site too, since it lists the region's sites.\n",
@@ -79,13 +77,14 @@ Result<> introduce_to_region(const fs::path& master) {
 
 Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
   wire::Site& site = keyring.site;
+  const std::string old_name = site.name;
   if (site.name.empty() && (arguments.relays.empty() || !arguments.planned_slots)) {
     return fail(
         "a new site needs --relay HOST:PORT, and --planned-slots: the slots of shared "
         "servers that it needs at its peak");
   }
   if (site.name.empty() && is_beside_an_operator(arguments.keyring)) {
-    keyring.joined = io::secret_id(io::random_secret()) | 1;
+    io::mark_as_joining(keyring);
     fmt::print(
         "The site will hold its robots until it has the region's orders. `leash order list` shows "
         "that hold.\n");
@@ -103,7 +102,7 @@ Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
                "\nShared servers and operators learn of this from their keys, so "
                "issue and install those anew.\nFor `leash status` to show it, install this "
                "keyring at its site."));
-  return introduce_to_region(arguments.keyring);
+  return introduce_to_region(arguments.keyring, site.name == old_name ? "" : site.name);
 }
 
 Result<> list(const Arguments& /*arguments*/, const Keyrings& keyrings) {

@@ -19,6 +19,16 @@ std::string orders_file_name(std::string_view relay) {
   return name + ".orders";
 }
 
+// A rename keeps the secrets, and a rotation their ids. A site may begin anew with a fresh keyring.
+bool would_bring_another_clusters(const wire::Kept& kept, const io::Keyring& keyring) {
+  const wire::Kept::Cluster own = cluster_of(keyring);
+  const auto is_own = [&](std::uint32_t id) {
+    return std::ranges::count(own.secret_ids(), id) > 0;
+  };
+  return kept.has_cluster() && kept.cluster().site() != own.site() &&
+         std::ranges::none_of(kept.cluster().secret_ids(), is_own);
+}
+
 void read_order_keys(config::Table root, RelayConfig& config) {
   using enum relay::CatchUp;
   relay::OrderOptions& orders = config.options.orders;
@@ -44,11 +54,28 @@ void read_order_keys(config::Table root, RelayConfig& config) {
     root.refuse("orders_folder", kept.error().message +
                                      ". Move it away, and this relay will get the orders from the "
                                      "other relays, the servers and the robots");
+  } else if (!config.keyring.secrets.empty() &&
+             would_bring_another_clusters(*kept, config.keyring)) {
+    root.refuse(
+        "keyring",
+        fmt::format("is not of the cluster whose orders and relays are in {}. If this relay has "
+                    "moved, move that file away. Then give again each order that should stand",
+                    config.orders_file.string()));
   }
   orders.kept = kept.value_or(wire::Kept());
 }
 
 }  // namespace
+
+wire::Kept::Cluster cluster_of(const io::Keyring& keyring) {
+  wire::Kept::Cluster cluster;
+  cluster.set_site(keyring.site.name);
+  for (const std::uint32_t id : io::secret_ids(keyring)) cluster.add_secret_ids(id);
+  for (const auto& [name, entry] : keyring.nodes) {
+    if (io::is_retired_secret(name)) cluster.add_secret_ids(entry.secret_id);
+  }
+  return cluster;
+}
 
 RelayConfig read_relay_config(config::Table root) {
   root.require("name", R"("relay-a")");

@@ -24,4 +24,7 @@ struct RelayConfig {
 // Also reads the keyring and the saved orders.
 RelayConfig read_relay_config(config::Table root);
 
+// As a relay's file of orders names it.
+wire::Kept::Cluster cluster_of(const io::Keyring& keyring);
+
 }  // namespace leash::host

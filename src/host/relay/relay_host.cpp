@@ -54,7 +54,12 @@ void RelayHost::set_keyring(io::Keyring keyring) {
 }
 
 void RelayHost::join_region(const io::Keyring& keyring) {
-  node_.set_region(keyring.region);
+  std::set<std::string> revoked;
+  for (const auto& [name, node] : keyring.nodes) {
+    if (node.role == wire::Role::kOperator && node.revoked >= node.issued) revoked.insert(name);
+  }
+  node_.set_region(keyring.region, std::move(revoked));
+  cluster_ = cluster_of(keyring);
   if (keyring.joined > 0)
     node_.give(now(), orders::joining_hold(keyring.site.name, keyring.joined));
 }
@@ -86,7 +91,8 @@ std::future<io::KeysReport> RelayHost::heard_keys() {
   });
 }
 
-void RelayHost::save_orders(const wire::Kept& kept, std::uint64_t digest) {
+void RelayHost::save_orders(wire::Kept kept, std::uint64_t digest) {
+  *kept.mutable_cluster() = cluster_;
   orders_.save(kept, [this, digest](const Result<>& saved) {
     loop_.post([this, digest, saved] { node_.on_orders_saved(digest, saved); });
   });

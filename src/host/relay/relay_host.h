@@ -45,7 +45,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
  private:
   void report_load();
   void join_region(const io::Keyring& keyring);
-  void save_orders(const wire::Kept& kept, std::uint64_t digest);
+  void save_orders(wire::Kept kept, std::uint64_t digest);
 
   const std::string name_;
   const Instant started_ = now();
@@ -54,6 +54,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
   wire::Site site_;
   bool lists_pool_;
   std::vector<std::uint32_t> secret_ids_;
+  wire::Kept::Cluster cluster_;
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;
   OrderFile orders_;

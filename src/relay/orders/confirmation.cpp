@@ -26,7 +26,8 @@ std::string obstacle_among(const std::map<std::string, Vote>& members) {
   if (!unready.empty()) {
     return fmt::format(
         "it confirms nothing, since [{}] would steer through an order after losing a disk. Copy "
-        "there a keyring that lists an operator, and list the other relays in `relays` there",
+        "there a keyring that lists an operator, and list the other relays in `relays` there, each "
+        "by its own address",
         fmt::join(unready, ", "));
   }
   if (all_have_promised && (any_two_will_do || lacking.size() <= most_lacking)) return {};

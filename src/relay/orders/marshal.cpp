@@ -14,6 +14,7 @@ constexpr Duration kCountPeriod = 1s;
 constexpr Duration kTimeToObey = 2s;
 constexpr Duration kWordOfFaultLasts = 1s;
 constexpr Duration kMissedFor = 10min;
+constexpr Duration kClearIsAnsweredIn = 5s;
 // A plan that left just before a hold has begun to drive by then, or never will.
 constexpr Duration kLastPlanStarts = 500ms;
 
@@ -42,6 +43,12 @@ Answering::State state_under_clear(Instant now, const RobotLink& robot) {
 
 }  // namespace
 
+Marshal::Marshal(Replica& replica, Fleet& fleet, Pool& pool)
+    : replica_(replica), fleet_(fleet), pool_(pool) {
+  for (const wire::Kept::Robot& robot : replica.kept_robots())
+    last_heard_[robot.name()] = {replica.started(), robot.boot(), robot.signed_off(), true};
+}
+
 void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat) {
   const bool overtaken = robot.last().boot() != 0 && beat.sent_us() < robot.last().sent_us();
   if (overtaken) return;
@@ -51,6 +58,7 @@ void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat&
 
 void Marshal::on_news(Instant now, RobotLink& robot, const wire::OrderNews& news) {
   replica_.on_news(now, robot.orders, news);
+  if (!news.editions().empty()) robot.orders.reviewed = 0;
   follow(now);
   on_mark(now, robot, news.mark());
   review(robot);
@@ -60,12 +68,20 @@ void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark
   if (replica_.on_mark(robot.orders, mark)) {
     robot.orders.says_held = mark.held();
     robot.orders.slowing = mark.slowing();
-    robot.orders.fault = mark.fault();
+    if (mark.fault() != robot.orders.fault) on_fault(now, robot.orders, mark.fault());
     robot.orders.outside_of.reset();
     if (mark.has_outside_of()) robot.orders.outside_of = orders::Id{mark.outside_of()};
     robot.orders.binding = mark.has_binding() ? std::optional(mark.binding()) : std::nullopt;
   }
   replica_.serve(now, robot.orders, robot.channel, robot.courier);
+}
+
+void Marshal::on_fault(Instant now, RobotOrders& robot, std::uint64_t fault) {
+  robot.fault = fault;
+  robot.fault_heard = now;
+  const auto clear = std::exchange(robot.clear, std::nullopt);
+  if (clear && now < clear->until && robot.outside_of != orders::id_of(clear->entry.order()))
+    replica_.lift(now, clear->entry);
 }
 
 void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
@@ -83,10 +99,11 @@ void Marshal::review(RobotLink& robot) const {
   RobotOrders& own = robot.orders;
   if (std::exchange(own.reviewed, replica_.version()) != replica_.version()) {
     own.needs = 0;
-    own.held_anywhere = own.held_in_areas = own.has_areas = false;
+    own.held_anywhere = own.held_in_areas = own.has_areas = own.has_lifted_one = false;
     for (const wire::Order& order : replica_.book().orders()) {
       if (!orders::selects(order, robot.name)) continue;
       own.has_areas |= orders::has_area(order);
+      own.has_lifted_one |= own.foreign_lifts.is_lifted(orders::id_of(order));
       own.needs = std::max(own.needs, replica_.arrival(orders::id_of(order)).version);
       if (orders::holds(order))
         (orders::has_area(order) ? own.held_in_areas : own.held_anywhere) = true;
@@ -95,7 +112,7 @@ void Marshal::review(RobotLink& robot) const {
   const bool is_behind = own.speaks && own.has < own.needs;
   const bool is_too_old = own.needs > 0 && !is_behind && !can_obey(own, own.has_areas);
   own.held = own.held_anywhere || own.says_held || (is_too_old && own.held_in_areas);
-  own.withheld = own.held || !replica_.steers() || is_behind || is_too_old;
+  own.withheld = own.held || !replica_.steers() || is_behind || is_too_old || own.has_lifted_one;
 }
 
 void Marshal::follow(Instant now) {
@@ -122,11 +139,27 @@ void Marshal::maintain(Instant now) {
   if (now < repeats_until_) serve_all(now, false);
   if (now < next_count_) return;
   next_count_ = now + kCountPeriod;
-  for (const RobotLink& robot : fleet_.robots()) {
-    if (now - robot.heard() > kCountPeriod) last_heard_[robot.name] = robot.heard();
+  count_robots(now);
+}
+
+void Marshal::count_robots(Instant now) {
+  const auto note = [&](const std::string& name, const Heard& heard) {
+    Heard& last = last_heard_.try_emplace(name, heard).first->second;
+    if (last.at <= heard.at) last = heard;
+  };
+  for (const RobotLink& robot : fleet_.robots())
+    note(robot.name, {robot.heard(), robot.last().boot(), robot.last().has_sign_off()});
+  for (const SignedOff& gone : fleet_.signed_off())
+    note(gone.robot.name, {gone.robot.heard, static_cast<std::uint64_t>(gone.robot.boot), true});
+  std::erase_if(last_heard_, [&](const auto& entry) { return now - entry.second.at > kMissedFor; });
+  std::vector<wire::Kept::Robot> kept;
+  for (const auto& [name, heard] : last_heard_) {
+    wire::Kept::Robot& robot = kept.emplace_back();
+    robot.set_name(name);
+    robot.set_boot(heard.boot);
+    robot.set_signed_off(heard.signed_off);
   }
-  for (const RobotView& robot : fleet_.cut_off()) last_heard_[robot.name] = robot.heard;
-  std::erase_if(last_heard_, [&](const auto& entry) { return now - entry.second > kMissedFor; });
+  replica_.keep_robots(std::move(kept));
 }
 
 bool Marshal::holds_most() const {
@@ -143,6 +176,7 @@ Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& or
   const Replica::Arrival arrival = replica_.arrival(id);
   const RobotOrders& own = robot.orders;
   if (own.speaks && own.has < arrival.version) return Answering::UNHEARD;
+  if (own.foreign_lifts.is_lifted(id)) return Answering::UNHEARD;
   if (can_obey(own, orders::has_area(order))) {
     return orders::restrains(order) && own.slowing ? Answering::SLOWING : Answering::OBEYS;
   }
@@ -152,10 +186,11 @@ Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& or
   return motion == wire::DRIVING || motion == wire::BRAKING ? Answering::SLOWING : Answering::OBEYS;
 }
 
-void Marshal::pass_on(wire::Clearance clearance, const wire::Order& order) {
+void Marshal::pass_on(Instant now, wire::Clearance clearance, const wire::History::Entry& entry) {
   RobotLink* robot = fleet_.find(clearance.robot());
   if (robot == nullptr) return;
-  *clearance.mutable_order() = order;
+  if (orders::has_area(entry.order())) robot->orders.clear = {entry, now + kClearIsAnsweredIn};
+  *clearance.mutable_order() = entry.order();
   clearance.mutable_order()->mutable_robots()->clear_names();  // They may be many.
   wire::Envelope message;
   *message.mutable_order_news()->mutable_clearance() = std::move(clearance);
@@ -164,27 +199,33 @@ void Marshal::pass_on(wire::Clearance clearance, const wire::Order& order) {
 
 void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const {
   Answering unlisted;
-  const auto add = [&](const std::string& name, Instant heard) -> Answering& {
+  const auto add = [&](const std::string& name, const Heard& heard) -> Answering& {
     Answering& entry = orders::selects(order, name) ? *report.add_robots() : unlisted;
     entry.set_name(name);
-    entry.set_silent_ms((now - heard) / 1ms);
+    entry.set_silent_ms((now - heard.at) / 1ms);
+    entry.set_boot(heard.boot);
+    entry.set_signed_off(heard.signed_off);
+    entry.set_elsewhere(heard.signed_off);
+    entry.set_from_file(heard.from_file);
     return entry;
   };
   for (const RobotLink& robot : fleet_.robots()) {
     if (robot.last().has_sign_off()) continue;
-    Answering& entry = add(robot.name, robot.heard());
+    Answering& entry = add(robot.name, {robot.heard(), robot.last().boot()});
     entry.set_fault(robot.orders.fault);
+    if (robot.orders.fault != 0) entry.set_fault_age_us((now - robot.orders.fault_heard) / 1us);
     if (order.kind() == wire::Order::CLEAR) {
       entry.set_state(state_under_clear(now, robot));
       entry.set_elsewhere(order.has_id() && robot.orders.outside_of == orders::id_of(order));
       entry.set_heard_us(robot.last().sent_us());
     } else {
       entry.set_state(state_of(robot, order));
+      entry.set_has_lift(robot.orders.foreign_lifts.is_lifted(orders::id_of(order)));
       entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
     }
   }
   for (const SignedOff& gone : fleet_.signed_off()) {
-    add(gone.robot.name, gone.robot.heard).set_elsewhere(true);
+    add(gone.robot.name, {gone.robot.heard, static_cast<std::uint64_t>(gone.robot.boot), true});
   }
   for (const auto& [name, heard] : last_heard_) {
     if (fleet_.find(name) == nullptr) add(name, heard);

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
-#include <unordered_map>
 
 #include "relay/orders/replica.h"
 #include "relay/robots/fleet.h"
@@ -14,8 +14,7 @@ namespace leash::relay {
 
 class Marshal {
  public:
-  Marshal(Replica& replica, Fleet& fleet, Pool& pool)
-      : replica_(replica), fleet_(fleet), pool_(pool) {}
+  Marshal(Replica& replica, Fleet& fleet, Pool& pool);
 
   // It comes before the RobotLink sees the message.
   void on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat);
@@ -28,13 +27,23 @@ class Marshal {
   // Of the robots that this relay steers.
   [[nodiscard]] bool holds_most() const;
 
-  void pass_on(wire::Clearance clearance, const wire::Order& order);
+  // A clear for an area may be for no robot, so it enters the history once a fault has ended.
+  void pass_on(Instant now, wire::Clearance clearance, const wire::History::Entry& entry);
   // Adds the robots that the order is for. It need not have been given.
   void call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const;
   void describe(Instant now, View& view) const;
 
  private:
+  struct Heard {
+    Instant at;
+    std::uint64_t boot = 0;
+    bool signed_off = false;
+    bool from_file = false;
+  };
+
+  void count_robots(Instant now);
   void on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark);
+  void on_fault(Instant now, RobotOrders& robot, std::uint64_t fault);
   void review(RobotLink& robot) const;
   void describe(Instant now, const RobotLink& robot, RobotView& seen) const;
   void serve_all(Instant now, bool hurry);
@@ -47,7 +56,7 @@ class Marshal {
   std::pair<BookVersion, bool> followed_;  // With whether the relay steers.
   Instant repeats_until_ = Instant::min();
   Instant next_count_ = Instant::min();
-  std::unordered_map<std::string, Instant> last_heard_;  // It outlasts links.
+  std::map<std::string, Heard> last_heard_;  // It outlasts links, and restarts.
 };
 
 }  // namespace leash::relay

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "orders/order.h"
+#include "orders/book.h"
 #include "relay/feed.h"
 
 namespace leash::relay {
@@ -19,6 +19,7 @@ struct OrderParty {
   std::uint64_t taken = 0;     // The digest of the last of its books that the relay has seen.
   BookVersion has = 0;
   std::uint64_t edition_sent = 0;
+  orders::Book foreign_lifts;  // Its own, under a seal that this relay cannot check.
   Feed feed;
 };
 
@@ -28,6 +29,12 @@ struct RobotOrders : OrderParty {
   bool says_held = false;
   bool slowing = false;
   std::uint64_t fault = 0;
+  Instant fault_heard;  // For the first time.
+  struct Clear {
+    wire::History::Entry entry;
+    Instant until;
+  };
+  std::optional<Clear> clear;            // The last for an area that it was sent.
   std::optional<orders::Id> outside_of;  // These two are as in its mark.
   std::optional<wire::OrderMark::Binding> binding;
   // What the book of version `reviewed` has for this robot.
@@ -36,6 +43,7 @@ struct RobotOrders : OrderParty {
   bool held_anywhere = false;
   bool held_in_areas = false;
   bool has_areas = false;
+  bool has_lifted_one = false;
 };
 
 }  // namespace leash::relay

@@ -18,6 +18,7 @@ constexpr Duration kPeerSilence = 3s;
 constexpr Duration kWitnessesWait = 2s;
 constexpr Duration kTimeToBeFound = 3s;
 constexpr Duration kSeedsPeriod = 400ms;
+constexpr Duration kSaveHangsAfter = 3s;
 // Another relay's clock may be slower.
 constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
@@ -50,6 +51,7 @@ Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh
   const wire::Kept kept = std::exchange(options_.kept, {});
   history_.merge(kept.history());
   aside_.assign(kept.aside().begin(), kept.aside().end());
+  robots_.assign(kept.robots().begin(), kept.robots().end());
   for (const wire::Kept::Site& site : kept.sites()) take(now, site.edition());
   members_.set_seeds(mesh_.seeds());
   certainty_ = Certainty(gives_orders());
@@ -193,12 +195,31 @@ void Replica::save() {
   *kept.mutable_members() = members_.kept();
   kept.mutable_members()->set_upgraded(is_upgraded_);
   kept.mutable_aside()->Add(aside_.begin(), aside_.end());
-  has_file_ |= !book_.empty() || !aside_.empty() || !kept.members().members().empty();
-  if (has_file_) options_.save(kept, book_.digest());
+  kept.mutable_robots()->Add(robots_.begin(), robots_.end());
+  has_file_ |=
+      !book_.empty() || !aside_.empty() || !robots_.empty() || !kept.members().members().empty();
+  if (!has_file_) return;
+  unsaved_since_ = std::min(unsaved_since_, reviewed_);
+  options_.save(kept, book_.digest());
+}
+
+void Replica::keep_robots(std::vector<wire::Kept::Robot> robots) {
+  const auto is_same = [](const wire::Kept::Robot& a, const wire::Kept::Robot& b) {
+    return a.name() == b.name() && a.boot() == b.boot() && a.signed_off() == b.signed_off();
+  };
+  if (!gives_orders() || std::ranges::equal(robots, robots_, is_same)) return;
+  robots_ = std::move(robots);
+  save();
+}
+
+std::string Replica::disk_trouble() const {
+  if (!gives_orders()) return "";
+  return unsaved_since_ < reviewed_ - kSaveHangsAfter ? "its disk does not answer" : disk_trouble_;
 }
 
 void Replica::on_saved(std::uint64_t digest, const Result<>& saved) {
   saved_ = saved ? digest : 0;
+  unsaved_since_ = digest == book_.digest() ? kNever : reviewed_;
   disk_trouble_ = saved ? "" : saved.error().message;
   settle(reviewed_);
   if (!book_.empty()) tell_peers();
@@ -313,10 +334,16 @@ void Replica::on_server_heard(Instant now, const OrderParty& server) {
 void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& news) {
   if (news.editions().empty() || news.editions_size() > kMostEditions) return;
   if (std::exchange(party.taken, news.mark().digest()) == news.mark().digest()) return;
+  party.foreign_lifts = {};
   for (const wire::SealedEdition& sealed : news.editions()) {
     wire::Edition edition;
-    if (options_.is_genuine(sealed) && edition.ParseFromString(sealed.edition()))
+    if (!edition.ParseFromString(sealed.edition())) continue;
+    if (options_.is_genuine(sealed)) {
       take(now, edition);
+    } else {
+      edition.mutable_book()->clear_orders();
+      party.foreign_lifts.merge(edition.book());
+    }
   }
   review(now);
 }

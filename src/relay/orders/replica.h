@@ -41,6 +41,9 @@ class Replica {
   void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
   void serve(Instant now, OrderParty& party, wire::Channel& channel, wire::Courier& courier);
 
+  // It saves these with the orders, at a site that gives any.
+  void keep_robots(std::vector<wire::Kept::Robot> robots);
+  [[nodiscard]] const std::vector<wire::Kept::Robot>& kept_robots() const { return robots_; }
   void on_saved(std::uint64_t digest, const Result<>& saved);
   // The keyring has changed.
   void reseal() { publish(); }
@@ -56,6 +59,7 @@ class Replica {
   [[nodiscard]] bool may_free_robots() const;
   [[nodiscard]] bool wants_a_server() const;
   [[nodiscard]] bool knows_the_robots(Instant now) const { return now >= found_by_; }
+  [[nodiscard]] Instant started() const { return started_; }
   [[nodiscard]] const orders::Book& book() const { return book_; }
   [[nodiscard]] const orders::History& history() const { return history_; }
   [[nodiscard]] const Members& members() const { return members_; }
@@ -70,7 +74,7 @@ class Replica {
   [[nodiscard]] bool gives_orders() const;
   // As in OrderMark.
   [[nodiscard]] std::uint32_t must_hear() const;
-  [[nodiscard]] std::string disk_trouble() const { return gives_orders() ? disk_trouble_ : ""; }
+  [[nodiscard]] std::string disk_trouble() const;
   // The members whose orders it lacks, or may lack.
   [[nodiscard]] std::vector<std::string> awaited(Instant now) const;
   // Each member, and whether it has saved all that `version` had.
@@ -128,6 +132,7 @@ class Replica {
   orders::Book book_;
   orders::History history_;
   std::vector<wire::Kept::Aside> aside_;
+  std::vector<wire::Kept::Robot> robots_;
   BookVersion version_ = 0;
   Instant changed_;
   std::deque<std::uint64_t> digests_;  // Of the last versions, the newest first.
@@ -150,6 +155,7 @@ class Replica {
   std::uint64_t saved_ = 0;
   std::uint64_t settled_ = 0;  // It is saved, and no echo of an earlier book from here still lasts.
   std::string disk_trouble_;
+  Instant unsaved_since_ = kNever;
 
   // Only for CatchUp::kAnyone and kAlone.
   bool trusts_ = false;           // It takes itself to be sure, for good.

@@ -14,6 +14,8 @@ constexpr std::size_t kMostAudiences = 1024;
 // Each robot is sent all orders in force. Some room is left for holds alone.
 constexpr std::size_t kMostBytesInForce = 48 << 10;
 constexpr std::size_t kMostBytesWithHolds = 64 << 10;
+// A copy of another site's order is larger, and this site may have its own orders too.
+constexpr std::size_t kMostBytesWithCopies = 2 * kMostBytesWithHolds;
 
 }  // namespace
 
@@ -56,7 +58,7 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   report.set_number(request.number());
   if (request.audience() != 0) *report.mutable_id() = reserve(caller, request.audience());
   const Result<> applied =
-      apply(now, caller, request).and_then([&] { return pass_on_clearances(request); });
+      apply(now, caller, request).and_then([&] { return pass_on_clearances(now, request); });
   if (!applied) report.set_refusal(applied.error().message);
   parts_.marshal.follow(now);
 
@@ -125,12 +127,12 @@ wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
   return own->id;
 }
 
-Result<> OperatorHandler::pass_on_clearances(const wire::OrderRequest& request) {
+Result<> OperatorHandler::pass_on_clearances(Instant now, const wire::OrderRequest& request) {
   if (request.clearances().empty()) return {};
   if (!request.has_lift()) return fail("a clear needs its entry for the history");
   TRY(check_may_free_robots());
   for (const wire::Clearance& clearance : request.clearances()) {
-    parts_.marshal.pass_on(clearance, request.lift().order());
+    parts_.marshal.pass_on(now, clearance, request.lift());
   }
   return {};
 }
@@ -143,6 +145,7 @@ Result<> OperatorHandler::check_order(const wire::Order& order) const {
   if (book.is_lifted(orders::id_of(order))) return fail("that order has been lifted");
   std::size_t bytes = order.ByteSizeLong();
   for (const wire::Order& other : book.orders()) bytes += other.ByteSizeLong();
+  if (!order.first_by().empty() && bytes <= kMostBytesWithCopies) return {};
   if (bytes <= (orders::holds(order) ? kMostBytesWithHolds : kMostBytesInForce)) return {};
   return fail("{} orders are in force, which leaves no room; lift some", book.orders().size());
 }
@@ -170,17 +173,23 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
       unused_.push_back(*own);
     }
     TRY(check_order(request.give()));
-    if (!orders::restrains(request.give())) TRY(check_may_free_robots());
+    const std::string& first_by = request.give().first_by();
+    if (request.unasked() && revoked_operators_.contains(first_by))
+      return fail("{} is revoked here, so only `leash order repeat` brings that order", first_by);
+    const bool has_it =
+        !first_by.empty() && parts_.replica.book().find(orders::id_of(request.give())) != nullptr;
+    if (!has_it && !orders::restrains(request.give())) TRY(check_may_free_robots());
     if (!parts_.replica.is_sure()) {
       parts_.replica.put_aside(request.give(), key);
       return {};
     }
-    parts_.replica.give(now, request.give());
+    if (!has_it) parts_.replica.give(now, request.give());
   } else {
     TRY(orders::check(signature));
     if (change.size() > 2 * orders::kMaxOrderBytes) return fail("the lift is too large");
     if (parts_.replica.take_back(request.lift(), key)) return {};
     TRY(check_may_free_robots());
+    if (!request.clearances().empty() && orders::has_area(request.lift().order())) return {};
     parts_.replica.lift(now, request.lift());
   }
   caller.change = std::move(change);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "relay/peers/parts.h"
 
@@ -18,7 +19,10 @@ class OperatorHandler {
   // False if it is no message of an operator.
   bool on_message(Instant now, LinkId link, const wire::Envelope& message);
   void sweep(Instant now);
-  void set_region(std::vector<std::string> sites) { region_ = std::move(sites); }
+  void set_region(std::vector<std::string> sites, std::set<std::string> revoked_operators) {
+    region_ = std::move(sites);
+    revoked_operators_ = std::move(revoked_operators);
+  }
 
  private:
   // An id that is kept for one link's next order.
@@ -37,7 +41,7 @@ class OperatorHandler {
     wire::Courier courier{wire::Courier::kAnyBurst};
   };
 
-  Result<> pass_on_clearances(const wire::OrderRequest& request);
+  Result<> pass_on_clearances(Instant now, const wire::OrderRequest& request);
   static void send(Instant now, Caller& caller, const wire::Envelope& answer);
   wire::OrderId reserve(Caller& caller, std::uint64_t audience);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
@@ -49,6 +53,7 @@ class OperatorHandler {
   wire::Network& network_;
   Random random_;
   std::vector<std::string> region_;
+  std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
   // Their callers took another relay's. Each would otherwise leave a gap in its series for good.

@@ -7,7 +7,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from rig import BUILD, now, run, wait_for
+from rig import BUILD, LEASH, now, run, wait_for
 from rig.orders import Desk, serve, stand
 
 
@@ -150,6 +150,7 @@ def test_a_clear_names_a_silent_robot_and_ends_with_its_command(site):
     assert any("base's fault" in words for words in robot.do("robot.restraints()"))
     assert desk.run("clear", "--area=500,500,510,510", "--why", "far").returncode == 2
     assert desk("clear", "--area=-9,-9,99,9", "--why", "near")["obeying"] == ["robot-1"]
+    assert [one["why"] for one in desk("list", "--history") if "area" in one] == ["near"]
     robot.drives()
 
 
@@ -262,3 +263,30 @@ def test_a_task_keeps_its_callers_id_and_a_halt_has_a_code(site):
         lambda: '"hindrance_code": "local_stop"' in site.status("--json", "--all").stdout, 10)
     robot.exit()
     assert '"go", for task "order-1"' in site.leash("log", "show", robot.log).stdout
+
+
+def test_a_command_that_is_broken_off_names_the_order_that_it_left(site):
+    desk = Desk(site)
+    serve(site)
+    site.robot().drives().process.send_signal(signal.SIGSTOP)
+    command = site.spawn("order", LEASH, "order", "limit", 0.1, "--all", "--why", "fog", "--wait",
+                         "--timeout", 600, "--key", "night-shift.key", "--relay", *site.dialled)
+    assert wait_for(desk.ids, 20)
+    command.terminate()
+    assert command.wait(20) == -signal.SIGTERM
+    assert desk.ids()[0] in site.said("order") and "0 of 1 robots obey" in site.said("order")
+
+
+def test_ctrl_c_ends_a_call_from_python(site):
+    Desk(site)
+    site.relays[0].send_signal(signal.SIGSTOP)
+    script = site.spawn("script", sys.executable, "-c", f"""
+import leash, signal
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    signal.alarm(1)
+    leash.Operator("night-shift.key", {site.dialled}).hold(all=True, why="x", timeout=600)
+except KeyboardInterrupt as error:
+    print(error.result["problems"])
+""")
+    assert script.wait(20) == 0 and "nothing was changed" in site.said("script")

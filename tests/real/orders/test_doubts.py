@@ -149,3 +149,29 @@ def test_a_robot_whose_position_jitters_on_an_areas_edge_stays_held(site):
     assert stand(robot, seconds=3)
     robot.do("sides = itertools.repeat(-1.0)")
     robot.drives()
+
+
+def test_a_lift_that_every_relay_refuses_has_no_id(make_site):
+    site = make_site(relays=2)
+    desk = Desk(site)
+    serve(site)
+    hold = desk.give("hold", "--all")
+    kill(*site.relays)
+    site.start_relay(0)
+    assert wait_for(lambda: "caught up" in desk.run("list", "--timeout", 0.5).stderr, 20)
+    refused = desk("lift", hold, "--timeout", 1, exit=5)
+    assert refused["id"] is None and "nothing was changed" in refused["problems"]
+
+
+def test_a_relay_that_has_moved_to_another_cluster_brings_no_orders(site):
+    Desk(site).give("hold", "--all")
+    kill(*site.relays)
+    site.keys("rotate")
+    site.keys("retire", "--force")
+    site.keys("site", "--name", "leeds", "--relay", *site.dialled, "--planned-slots", 1)
+    assert site.leash("relay", "relay-0.toml", "--check").returncode == 0
+    (site.folder / "keyring.toml").unlink()
+    site.keys("init")
+    site.keys("site", "--name", "york", "--relay", *site.dialled, "--planned-slots", 1)
+    done = site.leash("relay", "relay-0.toml", "--check")
+    assert done.returncode == 2 and "relay-0.orders" in done.stderr, done

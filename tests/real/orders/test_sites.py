@@ -1,0 +1,124 @@
+"""Orders that miss a site of their region, and what brings them there."""
+import shutil
+import time
+
+import pytest
+
+from rig import ROOT, wait_for
+from rig.office import Office
+from rig.orders import kill, serve, stand
+
+
+@pytest.fixture
+def office(make_site):
+    return Office(make_site, leeds=1, york=2)
+
+
+def test_a_repeat_asks_a_site_that_has_the_order_for_its_disks_and_robots(office):
+    office["york"].robot().drives()
+    hold = office.give("hold", "--all")
+    assert office("repeat", hold, "--wait")["obeying"] == ["york/robot-1"]
+    limit = office.give_but_not_to("york", "limit", 0.3, "--all")
+    kill(office["york"].relays[1])
+    for _ in range(2):
+        assert not office("repeat", limit, "--timeout", 1, exit=5)["durable"]
+
+
+def test_one_sites_key_does_not_answer_for_the_region(office):
+    office.issue("local", "--site", "leeds")
+    hold = office.give("hold", "--all")
+    assert "this key is not" in office.run("repeat", hold, key="local").stderr
+    assert "NOT reach york" in office("lift", hold, key="local", exit=5)["problems"][0]
+    assert office.in_force() == {hold: ["york"]}
+
+
+def test_a_lift_by_its_id_alone_leaves_one_whole_entry(office):
+    hold = office.give("hold", "--all")
+    office.give_but_not_to("york", "lift", hold)
+    for line in office["york"].lines:  # So leeds answers first.
+        line.passes = lambda *_: time.sleep(0.005) or True
+    office("lift", hold)
+    assert [(entry["id"], entry["by"]) for entry in office("list", "--history")] == [(hold, "desk")]
+
+
+def test_a_model_needs_a_server_at_each_site(office):
+    serve(office["leeds"], "2")
+    assert wait_for(lambda: "nav/2" in office.run("model", "x", "--all", "--why", "x").stderr, 20)
+    for fallback, lack in ("", 'york has the version "nav/2"'), ("nav-1", '"nav-1"'):
+        done = office.run("model", "nav/2", "--fallback", fallback, "--all", "--why", "rollout")
+        assert done.returncode == 2 and lack in done.stderr, done
+    office.give("model", "nav/2", "--fallback", "nav/1", "--all")
+
+
+def test_a_robot_that_brings_a_limits_lift_from_another_site_stands(office):
+    robot = office["leeds"].robot().drives()
+    limit = office.give("limit", 0.1, "--all", "--wait")
+    office.give_but_not_to("york", "lift", limit)
+    assert wait_for(lambda: not robot.do("robot.restraints()"), 10)
+    robot.exit()
+    shutil.move(robot.log, office["york"].folder)
+    robot = office["york"].robot()
+    assert wait_for(lambda: "0 of 1 robots obey" in office["york"].status().stdout, 20)
+    assert stand(robot, seconds=0.5)
+    office("lift", limit)
+    robot.drives()
+
+
+def test_a_site_that_returns_holds_its_robots_and_a_new_one_confirms_orders(office):
+    inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "york.toml"
+    inside.rename(outside)
+    office.issue("desk")
+    outside.rename(inside)
+    assert "york joins the region" in office.issue("desk")
+    office.install("york")
+    assert list(office.in_force().values()) == [["york"]]
+    office.plan("hull", relays=2)
+    office.start("hull")
+    assert "joins" not in office.issue("desk")
+    office.give("hold", "--all")
+
+
+def test_the_watcher_takes_no_order_to_a_site_that_has_revoked_its_giver(office):
+    office.issue("leaver")
+    office.keys("revoke", "region/york.toml", "leaver")
+    office.install("york")
+    refused = office.give("hold", "--all", "--timeout", 1, key="leaver", exit=5)
+    carried = office.give_but_not_to("york", "hold", "--all")
+    office.watch()
+    assert office.in_force() == {refused: ["leeds"], carried: ["leeds", "york"]}
+
+
+def test_the_watcher_takes_no_order_from_a_relay_that_has_not_checked_its_key(office):
+    kill(*office["york"].relays)
+    office["york"].start_relay(0)
+    serve(office["york"])
+    assert wait_for(lambda: "nav/1" in office["york"].status().stdout, 20)
+    hold = office.give_but_not_to("leeds", "hold", "--all")
+    office.watch()
+    assert hold not in office["leeds"].status().stdout
+    office["york"].start_relay(1)
+    assert wait_for(lambda: office.in_force() == {hold: ["leeds", "york"]}, 20)
+
+
+def test_the_watcher_frees_no_site_that_lacks_an_earlier_releases_order(make_site):
+    office = Office(make_site, leeds=1)
+    leeds = office["leeds"]
+    kill(*leeds.relays)
+    shutil.copy(ROOT / "tests/release-0.5.0/sites/region/relay-a.orders",
+                leeds.folder / "relay-0.orders")
+    with open(leeds.folder / "relay-0.toml", "a") as config:
+        config.write('\nretired = ["relay-a"]')
+    leeds.start_relay()
+    office.plan("york")
+    office.issue("desk", "watcher")
+    office.start("york")
+    office.watch()
+    _, limit = office.in_force()
+    office("repeat", limit)
+    office["york"].robot().drives()
+
+
+def test_a_silent_address_is_given_as_no_other_sites(office):
+    office.cut("leeds"), office.cut("york")
+    said = office.run("list", "--timeout", 10).stderr
+    assert said.count(f"answers at 127.0.0.1:{office['leeds'].lines[0].port}") == 1, said
