@@ -129,6 +129,8 @@ def test_a_lone_relay_confirms_only_from_a_disk_that_works(site):
     desk = Desk(site)
     serve(site)
     robot = site.robot().drives()
+    assert wait_for(file_of(site, 0).exists, 10)
+    file_of(site, 0).unlink()
     file_of(site, 0).mkdir()
     given = desk("hold", "--all", "--why", "no disk", "--timeout", 2, exit=5)
     assert "cannot write it" in given["problems"][0]

@@ -492,7 +492,7 @@ def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there
 
     region.keys("issue", "region", "desk", "watcher", "--role", "operator")
     region.install("york")
-    assert order("repeat", limit["id"], "--wait")["obeying"] == ["york/robot-1"]
+    assert order("repeat", limit["id"], "--wait")["obeying"] == ["leeds/robot-1", "york/robot-1"]
     assert obeys(york, limit) and not obeys(york, hold)
     region.hub.spawn("watcher", LEASH, "watch", region.sites["leeds"].addresses[0],
                      "--listen", f"127.0.0.1:{free_port()}", "--key", "watcher.key")
