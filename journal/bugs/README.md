@@ -492,15 +492,19 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A cancelled task drove the robot again after a restart](cancelled-task-drives-after-restart.md) | fixed |
 | [A centimetre of noise ended an edge's speed limit early](jitter-ends-edge-limit-early.md) | fixed |
 | [A clean exit while the broker stalled read as a death](clean-exit-reads-broken.md) | fixed |
+| [A clear freed a fault that began after the command](clear-frees-a-later-fault.md) | fixed |
+| [A clear that was for no robot entered the history](refused-clear-enters-history.md) | fixed |
 | [A clock that was ahead hid an outage](clock-ahead-hides-outage.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A delayed ROS instruction or task replaced a fleet manager's later order](delayed-instruction-replaces-fleet-order.md) | fixed |
 | [A delayed task dropped a later one that was queued](older-task-drops-later-queued-task.md) | fixed |
 | [A delayed task ended a park that was given again after it](second-park-keeps-tasks-id.md) | fixed |
 | [A delayed task replaced a later one whose clock was behind](older-task-replaces-slow-clocks-task.md) | fixed |
+| [A disk that hung gave no finding](hung-disk-gives-no-finding.md) | fixed |
 | [A dispatcher's repeats ended a park after a restart](repeated-route-ends-park-after-restart.md) | fixed |
 | [A far area held a robot of 0.4.0 only if that started at the origin](old-robot-at-origin-held-by-far-area.md) | fixed |
 | [A fleet manager's order drove through a node's repeated parks](fleet-order-drives-through-repeated-park.md) | fixed |
 | [A forked child delays the news of a robot's death](forked-child-delays-last-will.md) | fixed |
+| [A full book did not fit at a new site](full-book-does-not-fit-as-copies.md) | fixed |
 | [A held robot drove along an area's edge](held-robot-drives-on-an-areas-edge.md) | fixed |
 | [A hold did not keep the robot still across a restart](latched-hold-late-after-restart.md) | fixed |
 | [A hold for `leeds/robot-1` held nobody](name-with-site-holds-nobody.md) | fixed |
@@ -523,6 +527,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
 | [A long `orderId` gave all its tasks one name](long-order-id-names-tasks-alike.md) | fixed |
 | [A lost position was logged as the fleet manager's limit](lost-position-blames-fleet-manager.md) | fixed |
+| [A model order stranded a site that lacked the version](model-order-strands-a-site.md) | fixed |
 | [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
 | [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
@@ -537,6 +542,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A reason that was not UTF-8 made `restraints()` raise on every Python robot](latin-1-reason-breaks-restraints.md) | fixed |
 | [A refusal said that the other tasks went on, though all were dropped](refusal-says-tasks-go-on-but-parks.md) | fixed |
 | [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
+| [A relay that moved brought its old site's orders](moved-relay-brings-its-orders.md) | fixed |
 | [A relay that slept, or was cut off, steered through a confirmed hold](woken-relay-steers-through-hold.md) | fixed |
 | [A relay that waited to catch up asked for no server](empty-pool-not-wanted-after-restart.md) | fixed |
 | [A relay with an empty book steered through a confirmed hold](empty-relay-steers-through-hold.md) | fixed |
@@ -547,6 +553,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A remade log folder forgot the speed limit](remade-folder-forgets-limit.md) | fixed |
 | [A remote listener and a stalled radio froze the bridge](stalled-radio-freezes-bridge.md) | fixed |
 | [A remote stop node could hide a radio's queue, or be missed for its clock](wrong-clock-hides-stop-nodes-queue.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A repeated lift left a second, bare entry](repeated-lift-garbles-history.md) | fixed |
 | [A repeated stop by hand passed for a dead stop node's successor](hand-stop-waives-dead-scanner.md) | fixed |
 | [A replacement with `"after": null` was refused, and the old task drove on](null-after-drives-on.md) | fixed |
 | [A restart ended the pin of `set_model`](pin-ends-with-process.md) | fixed |
@@ -557,6 +564,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restored backup made the limit zero](restore-zeroes-limit.md) | fixed |
 | [A restored relay obeyed a revoked operator](revoked-key-lifts-hold-after-restore.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
+| [A robot that moved ignored its new site's limit](moved-robot-ignores-sites-limit.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that only passed a held area stayed held](passing-robot-is-held-outside-area.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
@@ -568,6 +576,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A site that did not answer was said to lack an order](unreached-site-said-to-lack-order.md) | fixed |
 | [A site that missed a region's hold, or joined later, drove on, and status was well](cut-off-site-never-gets-hold.md) | fixed |
+| [A site that returned to a region held no robot](returning-site-joins-with-no-hold.md) | fixed |
 | [A site that went from two relays to one confirmed no more orders](last-relay-never-forgets-its-peer.md) | fixed |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -610,6 +619,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
 | [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [An order or lift that every relay refused looked in effect](refused-order-looks-in-effect.md) | fixed |
 | [An order that waited in a queue for over 5 s lifted a later hold or stop](queued-order-counts-as-fresh.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order that was latched after a step back, while the bridge was down, was not obeyed](order-after-step-back-ignored.md) | fixed |
 | [An update made a robot do its last node's pick again](update-repeats-joining-pick.md) | fixed |
@@ -620,6 +630,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Behind a bridge, a retained order that the robot never heard was driven](unheard-retained-order-drives.md) | fixed |
 | [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
 | [Control characters beyond ASCII reached the model](unicode-control-reaches-model.md) | fixed |
+| [Ctrl-C hid an order, or was ignored](interrupted-wait-hides-the-order.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
@@ -632,12 +643,15 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
 | [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One old message let the next pass as new](second-old-message-ends-pause.md) | fixed |
+| [One site's dead relay was given as another's](order-blames-other-sites-address.md) | fixed |
+| [One site's key answered for the region](site-keys-repeat-says-every-site.md) | fixed |
 | [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One waiver could forget a stop source for good](one-waiver-forgets-stop-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [Python's `Operator` lost its key when the program changed directory](operator-cannot-hold-after-chdir.md) | fixed |
 | [Queued tasks braked, and often stopped, at each waypoint](route-stops-at-waypoints.md) | fixed |
 | [Relays forgot each other until the first order](wait-passes-over-forgotten-relay.md) | fixed |
 | [Relays were counted by their addresses](shared-name-frees-wiped-relay.md) | fixed |
+| [Restarted relays forgot a silent robot](restart-forgets-silent-robots.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
 | [Results and refusals were cleared before any state had them](action-before-order-never-reported.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
@@ -647,6 +661,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
 | [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
+| [The watcher carried a revoked key's hold](watcher-carries-revoked-keys-hold.md) | fixed |
+| [The watcher freed a new site that lacked an older release's hold](watcher-frees-new-site-under-old-hold.md) | fixed |
+| [The watcher took 3 s for each order](watcher-takes-three-seconds-an-order.md) | fixed |
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
@@ -660,11 +677,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`--area` given twice made one crossed polygon](two-areas-become-one-polygon.md) | fixed |
 | [`--robots 'robot-[1,2]'` held neither robot](comma-in-brackets-splits-pattern.md) | fixed |
 | [`--wait` and status counted the wrong robots for an area](two-number-state-is-in-every-area.md) | fixed |
+| [`--wait` passed over a robot that had just restarted](wait-skips-robot-that-just-restarted.md) | fixed |
 | [`clear --area` freed a robot 700 m outside the area](clear-area-frees-robot-outside.md) | fixed |
 | [`clear` took a silent or old robot for a sound one, and could take three timeouts](clear-passes-over-silent-robot.md) | fixed |
 | [`hold --all --wait` exited with 0 while a site that was newer than the key drove](hold-all-skips-site-newer-than-key.md) | fixed |
 | [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
+| [`lift` and `list` believed the first relay to answer](lift-believes-first-cut-off-relay.md) | fixed |
 | [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |
+| [`repeat` took a site that had the order for done](repeat-confirms-order-on-one-disk.md) | fixed |
 
 ## Pacing
 
