@@ -3,7 +3,9 @@
 #include <endian.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+#include <utility>
 
 namespace leash::jpeg {
 namespace {
@@ -55,6 +57,10 @@ HuffmanTable::Code code_for(int length, char symbol) {
 
 bool ends_block(HuffmanTable::Code code) {
   return (code.symbol & 15) == 0 && code.symbol != kSixteenZeros;
+}
+
+std::uint64_t mix(std::uint64_t digest, std::uint64_t value) {
+  return (std::rotl(digest, 29) ^ value) * 0x9e3779b97f4a7c15;
 }
 
 }  // namespace
@@ -132,11 +138,22 @@ CodedData::CodedData(std::string_view stuffed) {
   padded_.append(kRoomBytes, '\0');
 }
 
-CodedData::Step CodedData::skip(Unit unit) {
-  const char* const data = padded_.data();
+template <typename ReadBlock>
+CodedData::Step CodedData::walk(Unit unit, const ReadBlock& read_block) {
   std::size_t bit = bit_;
-  const auto load = [&] { return window_at(data, bit); };
-  const auto skip_block = [&](const BlockTables& tables) {
+  for (const BlockTables& block : unit) {
+    const bool valid = read_block(block, bit);
+    // Fill bits are no code.
+    if (bit + (valid ? 0 : 8) > size_ * 8) return Step::kEnded;
+    if (!valid) return Step::kInvalid;
+  }
+  bit_ = bit;
+  return Step::kRead;
+}
+
+CodedData::Step CodedData::skip(Unit unit) {
+  return walk(unit, [data = padded_.data()](const BlockTables& tables, std::size_t& bit) {
+    const auto load = [&] { return window_at(data, bit); };
     int bits = tables.dc->at(load()).bits;
     if (bits == 0) return false;
     for (int place = 1; place < kCoefficients;) {
@@ -159,15 +176,42 @@ CodedData::Step CodedData::skip(Unit unit) {
     }
     bit += bits;
     return true;
-  };
-  for (const BlockTables& block : unit) {
-    const bool valid = skip_block(block);
-    // Fill bits are no code.
-    if (bit + (valid ? 0 : 8) > size_ * 8) return Step::kEnded;
-    if (!valid) return Step::kInvalid;
-  }
-  bit_ = bit;
-  return Step::kRead;
+  });
+}
+
+CodedData::Step CodedData::take(Unit unit, Contents& contents) {
+  return walk(unit, [&, data = padded_.data()](const BlockTables& tables, std::size_t& bit) {
+    std::uint64_t value = 0;
+    const auto next = [&](const HuffmanTable& table) {
+      const std::uint64_t window = window_at(data, bit);
+      const HuffmanTable::Code code = table.at(window);
+      bit += code.bits;
+      value = (std::rotl(window, code.bits) & ((1U << (code.symbol & 15)) - 1)) << 8 | code.symbol;
+      return code;
+    };
+    if (next(*tables.dc).bits == 0) return false;
+    Content& content = contents[tables.component == 0 ? 0 : 1];
+    // The first block's level is coded against that of a block elsewhere.
+    if (std::exchange(content.has_component[tables.component], true)) {
+      content.digest = mix(content.digest, value);
+    }
+    std::uint64_t block = 1;
+    float detail = 0;
+    for (int place = 1; place < kCoefficients;) {
+      const HuffmanTable::Code code = next(*tables.ac);
+      if (code.bits == 0) return false;
+      if (ends_block(code)) break;
+      block = mix(block, value);
+      place += 1 + (code.symbol >> 4);
+      if (code.symbol == kSixteenZeros) continue;
+      if (place > kCoefficients) return false;
+      detail += (*tables.fineness)[place - 1];
+    }
+    content.digest = mix(content.digest, block);
+    // Blocks along a straight edge are alike, so noise may leave all of them as they were.
+    if (std::exchange(content.last_block, block) != block) content.detail += detail;
+    return true;
+  });
 }
 
 bool CodedData::at_fill_bits() const {

@@ -55,10 +55,28 @@ class HuffmanTable {
   std::string_view definition_;
 };
 
+// For each coefficient in coded order, one over the step that it is rounded to.
+using Fineness = std::array<float, 64>;
+
 struct BlockTables {
   const HuffmanTable* dc;
   const HuffmanTable* ac;
+  const Fineness* fineness;
+  std::ptrdiff_t component;  // The first is brightness.
 };
+
+// What some blocks hold, whatever their Huffman tables.
+struct Content {
+  std::uint64_t digest = 0;
+  // The fineness of all AC coefficients that are not zero. Noise of one level in 255 changes about
+  // that many of them from one picture to the next.
+  float detail = 0;
+  std::uint64_t last_block = 0;  // Its digest. 0: there is none yet.
+  std::array<bool, 4> has_component{};
+};
+// Brightness, and then colour.
+using Contents = std::array<Content, 2>;
+
 // The blocks of one minimum coded unit, in order.
 using Unit = std::span<const BlockTables>;
 
@@ -70,6 +88,8 @@ class CodedData {
   enum class Step : std::uint8_t { kRead, kEnded, kInvalid };
   // After anything but kRead, the position is of no use.
   Step skip(Unit unit);
+  // Likewise, in twice the time, and adds the blocks to `contents`.
+  Step take(Unit unit, Contents& contents);
 
   // The bytes that have been read, in whole or in part, and those that have not.
   [[nodiscard]] std::string_view read() const { return bytes().substr(0, (bit_ + 7) / 8); }
@@ -79,6 +99,8 @@ class CodedData {
 
  private:
   [[nodiscard]] std::string_view bytes() const { return {padded_.data(), size_}; }
+  template <typename ReadBlock>
+  Step walk(Unit unit, const ReadBlock& read_block);
 
   std::string padded_;  // Without its stuffing, and with room to read past the end.
   std::size_t size_ = 0;

@@ -20,6 +20,7 @@ enum Marker : std::uint8_t {
   kStartOfImage = 0xd8,
   kEndOfImage = 0xd9,
   kStartOfScan = 0xda,
+  kQuantisationTables = 0xdb,
   kRestartInterval = 0xdd,
   kExif = 0xe1,
 };

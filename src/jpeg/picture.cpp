@@ -21,6 +21,7 @@ struct Component {
   int id = 0;
   int across = 1;  // Blocks in a unit.
   int down = 1;
+  int steps_table = 0;
   std::uint64_t finished = 0;  // A bit for each coefficient that has had its last scan.
 };
 
@@ -34,14 +35,15 @@ std::size_t divide_up(std::size_t size, std::size_t by) { return (size + by - 1)
 
 class Examiner {
  public:
-  Examiner(std::string_view bytes, Effort effort) : rest_(bytes), effort_(effort) {}
+  Examiner(std::string_view bytes, Effort effort, BlockPrint::Parts* parts)
+      : rest_(bytes), effort_(effort), parts_(parts) {}
 
   Result<std::optional<Picture>> run() {
     while (!is_finished()) {
       const Marker marker = take_stretch(rest_).marker;
       if (marker == kStartOfImage && scans_ == 0) {
         // Whatever came before belongs to a frame that the camera gave up.
-        *this = Examiner(rest_, effort_);
+        *this = Examiner(rest_, effort_, parts_);
         picture_.bytes = {rest_.data() - 2, 2};
         continue;
       }
@@ -85,6 +87,9 @@ class Examiner {
           body.remove_prefix(1 + table.size());
         }
         break;
+      case kQuantisationTables:
+        read_steps(body);
+        break;
       case kRestartInterval:
         restart_interval_ = word_at(body, 0);
         break;
@@ -93,6 +98,18 @@ class Examiner {
         break;
       default:
         break;
+    }
+  }
+
+  void read_steps(std::string_view body) {
+    while (!body.empty()) {
+      const std::size_t width = byte_at(body, 0) >> 4 == 0 ? 1 : 2;
+      Fineness& table = fineness_[byte_at(body, 0) & 3];
+      for (std::size_t i = 0; i < table.size(); ++i) {
+        const int step = (width == 1 ? byte_at : word_at)(body, 1 + width * i);
+        table[i] = 1 / static_cast<float>(std::max(step, 1));
+      }
+      body.remove_prefix(std::min(body.size(), 1 + width * table.size()));
     }
   }
 
@@ -108,7 +125,8 @@ class Examiner {
       const int sampling = byte_at(body, 7 + 3 * i);
       components_.push_back({.id = byte_at(body, 6 + 3 * i),
                              .across = std::clamp(sampling >> 4, 1, 4),
-                             .down = std::clamp(sampling & 15, 1, 4)});
+                             .down = std::clamp(sampling & 15, 1, 4),
+                             .steps_table = byte_at(body, 8 + 3 * i) & 3});
     }
   }
 
@@ -178,36 +196,50 @@ class Examiner {
       const auto& ac = tables[2 * i + 1] = table(Coefficients::kAc, members[i].ac_table);
       if (!dc || !ac) return fail("a Huffman table is missing or wrong");
       const Component& component = *members[i].component;
-      unit.insert(unit.end(), interleaved ? component.across * component.down : 1, {&*dc, &*ac});
+      unit.insert(unit.end(), interleaved ? component.across * component.down : 1,
+                  {&*dc, &*ac, &fineness_[component.steps_table], &component - components_.data()});
     }
     const auto units_along = [&](int pixels, int Component::*blocks) {
       const int most = std::ranges::max(components_, {}, blocks).*blocks;
       const int own = interleaved ? 1 : members.front().component->*blocks;
       return divide_up(static_cast<std::size_t>(pixels) * own, 8 * static_cast<std::size_t>(most));
     };
-    const std::size_t units = units_along(picture_.width, &Component::across) *
-                              units_along(picture_.height, &Component::down);
-    return count_scan(rest_, unit, units, restart_interval_);
+    const std::size_t across = units_along(picture_.width, &Component::across);
+    const std::size_t down = units_along(picture_.height, &Component::down);
+    const ContentsOf part = [&](std::size_t i) -> Contents& { return parts_->at(i, across, down); };
+    return count_scan(rest_, unit, across * down, restart_interval_,
+                      parts_ != nullptr ? part : nullptr);
   }
 
   std::string_view rest_;
   Effort effort_;
+  BlockPrint::Parts* parts_;
   Picture picture_;
   bool is_arithmetic_ = false;
   std::vector<Component> components_;
   std::array<std::array<std::string_view, 4>, 2> definitions_;  // By kind and id.
+  std::array<Fineness, 4> fineness_{};
   std::size_t restart_interval_ = 0;
   int scans_ = 0;
 };
 
+Result<std::optional<Picture>> find_picture(std::string_view bytes, Effort effort,
+                                            BlockPrint::Parts* parts) {
+  const std::size_t start = bytes.substr(0, kMaxLeadingBytes).find("\xff\xd8");
+  if (start == std::string_view::npos) return std::nullopt;
+  return Examiner(bytes.substr(start), effort, parts).run().map_error([](const Error& why) {
+    return Error{"the image is no whole JPEG: " + why.message};
+  });
+}
+
 }  // namespace
 
 Result<std::optional<Picture>> examine(std::string_view bytes, Effort effort) {
-  const std::size_t start = bytes.substr(0, kMaxLeadingBytes).find("\xff\xd8");
-  if (start == std::string_view::npos) return std::nullopt;
-  return Examiner(bytes.substr(start), effort).run().map_error([](const Error& why) {
-    return Error{"the image is no whole JPEG: " + why.message};
-  });
+  return find_picture(bytes, effort, nullptr);
+}
+
+Result<> read_parts(std::string_view bytes, BlockPrint::Parts& parts) {
+  return find_picture(bytes, Effort::kCount, &parts).map([](const auto&) {});
 }
 
 }  // namespace leash::jpeg

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "jpeg/block_print.h"
 
 namespace leash::jpeg {
 
@@ -33,5 +34,7 @@ enum class Effort : std::uint8_t {
 
 // Empty for bytes in which no decoder would find a picture. An error if they hold a damaged one.
 Result<std::optional<Picture>> examine(std::string_view bytes, Effort effort);
+// Adds the blocks to `parts`, as far as they can be read. Fails as examine() does with kCount.
+Result<> read_parts(std::string_view bytes, BlockPrint::Parts& parts);
 
 }  // namespace leash::jpeg

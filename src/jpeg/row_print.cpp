@@ -21,8 +21,14 @@ bool row_has_detail(std::string_view row, std::size_t least) {
 RowPrint::RowPrint(const Raw& raw) {
   const auto bytes = static_cast<std::size_t>(raw.row_bytes());
   for (int i = 0; i < kRows; ++i) {
-    const std::string_view row =
-        std::string_view(raw.bytes).substr(bytes * (i * (raw.height - 1) / (kRows - 1)), bytes);
+    const auto row_among = [&](int first, int rows) {
+      return raw.bytes.substr(bytes * (first + i * (rows - 1) / (kRows - 1)), bytes);
+    };
+    if (has_two_planes(raw.format)) {
+      const std::string_view row = row_among(raw.height, raw.height / 2);
+      if (row_has_detail(row, bytes / 8)) colour_rows_.set(i, std::hash<std::string_view>()(row));
+    }
+    const std::string_view row = row_among(0, raw.height);
     const std::size_t digest = std::hash<std::string_view>()(row);
     digest_ = 31 * digest_ + digest;
     if (row_has_detail(row, bytes / 8)) rows_.set(i, digest);
@@ -34,15 +40,20 @@ RowPrint::RowPrint(const Raw& raw) {
   }
 }
 
-bool RowPrint::resembles(const RowPrint& other) const {
+Overlap RowPrint::overlap_with(const RowPrint& other) const {
   // A few quarters may be only a logo on a dark picture.
-  return digest_ == other.digest_ || rows_.half_are_in(other.rows_, 1) ||
-         quarters_.half_are_in(other.quarters_, kRows / 4) ||
-         faint_rows_.shared_with(other.faint_rows_) >= kRows * 3 / 4;
+  if (digest_ == other.digest_ || rows_.half_are_in(other.rows_, 1) ||
+      quarters_.half_are_in(other.quarters_, kRows / 4) ||
+      faint_rows_.shared_with(other.faint_rows_) >= kRows * 3 / 4) {
+    return Overlap::kMost;
+  }
+  const bool is_torn =
+      rows_shared_with(other) > 1 || quarters_.shared_with(other.quarters_) >= kRows / 8;
+  return is_torn ? Overlap::kPart : Overlap::kNone;
 }
 
 int RowPrint::rows_shared_with(const RowPrint& other) const {
-  return rows_.shared_with(other.rows_);
+  return rows_.shared_with(other.rows_) + colour_rows_.shared_with(other.colour_rows_);
 }
 
 void RowPrint::Runs::set(int row, std::size_t digest) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "jpeg/overlap.h"
 #include "jpeg/raw.h"
 
 namespace leash::jpeg {
@@ -13,10 +14,11 @@ class RowPrint {
  public:
   explicit RowPrint(const Raw& raw);
 
-  // All its rows are the same, or half of those with detail, or half of their quarters. Or three
-  // in four are, with any speck in each.
-  [[nodiscard]] bool resembles(const RowPrint& other) const;
-  // Those with detail.
+  // kPart if two rows with detail are the same, or an eighth of the picture down one side. kMost if
+  // all its rows are, or half of those with detail, or half of their quarters. Or three in four
+  // are, with any speck in each.
+  [[nodiscard]] Overlap overlap_with(const RowPrint& other) const;
+  // Those with detail, in either plane.
   [[nodiscard]] int rows_shared_with(const RowPrint& other) const;
 
  private:
@@ -35,6 +37,7 @@ class RowPrint {
   Runs rows_;      // Evenly spread.
   Runs quarters_;  // One of each row, in turn. Whatever is drawn down one side changes every row.
   Runs faint_rows_;
+  Runs colour_rows_;  // Of a second plane.
 };
 
 }  // namespace leash::jpeg

@@ -60,7 +60,7 @@ bool ends_in_a_run(std::string_view bytes) {
 }
 
 Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size_t units,
-                                    std::size_t restart_interval) {
+                                    std::size_t restart_interval, const ContentsOf& contents_of) {
   const auto short_by = [&](std::size_t missing) {
     return fail("its data breaks off with {}% of the picture to go",
                 (missing * 100 - 1) / units + 1);
@@ -72,7 +72,7 @@ Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size
     CodedData data(stretch.data);
     const std::size_t after = restart_interval == 0 ? 0 : left - std::min(left, restart_interval);
     for (; left > after; --left) {
-      const Step step = data.skip(unit);
+      const Step step = contents_of ? data.take(unit, contents_of(units - left)) : data.skip(unit);
       if (step == Step::kEnded) return short_by(left);
       if (step == Step::kInvalid) return spliced();
     }

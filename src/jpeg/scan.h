@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string_view>
 
 #include "base/result.h"
@@ -9,11 +10,15 @@
 
 namespace leash::jpeg {
 
+// What the unit of that number is added to.
+using ContentsOf = std::function<Contents&(std::size_t)>;
+
 // Each takes the bytes after a scan's header, and returns those that are the scan's data.
 
 // Counts the blocks of a sequential scan. A `restart_interval` of 0 means that it has no restarts.
 Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size_t units,
-                                    std::size_t restart_interval);
+                                    std::size_t restart_interval,
+                                    const ContentsOf& contents_of = {});
 
 // Goes by the markers alone.
 std::string_view delimit_scan(std::string_view bytes);

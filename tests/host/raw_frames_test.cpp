@@ -52,6 +52,47 @@ TEST(RawFrames, AStuckPictureIsSeenWhereverAClockIsDrawn) {
   }
 }
 
+// A driver that fills its buffers in turn.
+struct Driver {
+  static constexpr int kSide = 128;
+
+  // How many of a round's pictures may be used, if only so much of each is written.
+  int go_round(int rows, int columns = kSide) {
+    int usable = 0;
+    for (std::string& buffer : buffers) {
+      for (int i = 0; i < rows * kSide; ++i) {
+        if (i % kSide < columns) buffer[i] = static_cast<char>(random());
+      }
+      const Pixels pixels(buffer.data(), buffer.size(), kSide, kSide, format);
+      usable += filter.check(*jpeg::take_pixels(pixels).value()).value_or(false) ? 1 : 0;
+    }
+    return usable;
+  }
+
+  PixelFormat format = PixelFormat::kMono8;
+  std::vector<std::string> buffers{32, std::string(kSide* kSide * 3 / 2, '\0')};
+  Random random{1};
+  jpeg::FrameFilter filter{jpeg::Camera::kSensor};
+};
+
+TEST(RawFrames, OldRowsOrColumnsAreSeenInAnyOfADriversBuffers) {
+  Driver driver;
+  EXPECT_EQ(driver.go_round(128), 0) << "they may date from before the start";
+  EXPECT_EQ(driver.go_round(128), 32);
+  EXPECT_EQ(driver.go_round(80), 0);
+  EXPECT_EQ(driver.go_round(127), 0);
+  EXPECT_EQ(driver.go_round(128), 32);
+  EXPECT_EQ(driver.go_round(128, 96), 0);
+}
+
+TEST(RawFrames, FrozenColoursAreSeenAndFlatOnesPass) {
+  Driver driver{PixelFormat::kNv12};
+  driver.go_round(128);
+  EXPECT_EQ(driver.go_round(128), 32);
+  EXPECT_EQ(driver.go_round(192), 32);
+  EXPECT_EQ(driver.go_round(128), 0);
+}
+
 TEST(RawFrames, QualityFallsQuicklyAndRisesSlowlyWithinItsBounds) {
   FrameEncoder encoder({.least_quality = 42});
   FrameEncoder fixed({});

@@ -155,6 +155,12 @@ bool DeployedRobot::clean(const std::string& camera, Instant captured, Picture& 
                   fmt::format("dropped an image from the {} camera: {}",
                               camera.empty() ? "main" : camera, whole.error().message));
   }
+  if (whole == false && !std::exchange(filter->second.told_of_wait, true)) {
+    voice_.inform(fmt::format(
+        "the {} camera's first {} different pictures are not used, since a stuck driver may "
+        "hold that many old ones",
+        camera.empty() ? "main" : camera, jpeg::FrameFilter::kMostBuffers));
+  }
   return whole.value_or(false);
 }
 

@@ -127,6 +127,7 @@ class DeployedRobot {
     explicit Filter(jpeg::FrameFilter filter) : frames(std::move(filter)) {}
     jpeg::FrameFilter frames;
     Instant captured = kNever;  // Of the last one.
+    bool told_of_wait = false;
   };
   std::map<std::string, Filter> filters_;  // By camera.
   std::optional<Epoch> epoch_;             // Absent until the first status.
