@@ -175,8 +175,10 @@ TEST(Images, ASensorThatIsStuckFromItsFirstFrameGivesNone) {
     std::string frame = stuck;
     EXPECT_EQ(filter.clean(frame), false);
     EXPECT_EQ(taken_of(3000, stuck, filter), 0);
-    frame = photograph({.seed = 2});
-    EXPECT_EQ(filter.clean(frame), true);
+    for (std::uint64_t seed = 2; seed <= 33; ++seed) {
+      frame = photograph({.seed = seed});
+      EXPECT_EQ(filter.clean(frame), seed == 33);
+    }
   }
 }
 
