@@ -16,6 +16,7 @@
 #include "host/robot/motors/restraints.h"
 #include "host/robot/threads/real_time.h"
 #include "io/disk/posix_disk.h"
+#include "io/thread.h"
 #include "robot/obedience.h"
 
 namespace leash::bases {
@@ -137,7 +138,10 @@ Result<std::string> run_bench_test_at_terminal(io::Loop& loop, host::MotorBase& 
     host::run_urgently(pthread_self());  // Without it, trials with late commands are made again.
     return run_bench_test(loop.clock(), base, odometry, terminal, claims, trials);
   });
-  const std::jthread looping([&] { loop.run(); });
+  const std::jthread looping([&] {
+    io::begin_thread("leash-control");
+    loop.run();
+  });
   outcome.wait();
   loop.post([&] { loop.stop(); });
   return outcome.get();

@@ -40,6 +40,11 @@ Port::Port(int fd) {
       (flags & O_ACCMODE) == O_RDONLY) {
     throw std::invalid_argument("fd must be a device, a socket or a pipe that is open for writing");
   }
+  if (fd == STDERR_FILENO) {
+    throw std::invalid_argument(
+        "fd is 2, so whatever is written to standard error would reach the motors; open /dev/null "
+        "as standard error before the port");
+  }
   is_pipe_ = S_ISFIFO(file.st_mode);
   is_socket_ = S_ISSOCK(file.st_mode);
   // Setting the flag here would change the program's own reads. A drained pipe has room.
@@ -57,7 +62,7 @@ Port::Port(int fd) {
   if (is_tcp_ && setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot set TCP_NODELAY");
   }
-  fd_ = fcntl(fd, F_DUPFD_CLOEXEC, 0);
+  fd_ = fcntl(fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
   if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "cannot duplicate fd");
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/build.h"
 #include "cli/command.h"
+#include "io/disk/descriptor.h"
 
 namespace leash::cli {
 
@@ -21,6 +22,7 @@ namespace leash::cli {
 
 inline int run_program(const char* name, int argc, char** argv,
                        std::initializer_list<void (*)(CLI::App&)> commands) try {
+  io::fill_standard_descriptors();
   std::set_new_handler(exit_for_lack_of_memory);
   CLI::App app("Leash lets small robots steer by a remote model, and never by a stale answer.",
                name);

@@ -1,6 +1,7 @@
 #include "base/try.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
+#include "io/thread.h"
 #include "ros/bench_base.h"
 #include "ros/bridge.h"
 
@@ -8,6 +9,7 @@ namespace leash::cli {
 namespace {
 
 Result<Exit> run_robot(const ros::BridgeConfig& config) {
+  io::run_ordinarily();  // DDS's threads would inherit a priority.
   io::Loop loop;
   ros::Bridge bridge(loop, config, {});
   const host::Signals signals(
@@ -32,6 +34,7 @@ struct BaseTestFlags {
 
 Result<Exit> test_base(const BaseTestFlags& flags) {
   const ros::BridgeConfig config = TRY(host::load_config(flags.config, ros::read_config_to_test));
+  io::run_ordinarily();
   fmt::print("{}", TRY(ros::test_base(config, flags.trials)));
   return Exit::kWell;
 }

@@ -9,6 +9,7 @@
 #include "config/document.h"
 #include "host/signals_blocked.h"
 #include "io/replace_file.h"
+#include "io/thread.h"
 #include "wire/transport/channel.h"
 
 namespace leash::host {
@@ -35,6 +36,12 @@ Result<wire::Kept> read_orders(const std::filesystem::path& file) {
   return fail("{}: it is damaged, or of a later release", file.string());
 }
 
+// By the time of the first order, it may be that no thread can start.
+OrderFile::OrderFile(std::filesystem::path file) : file_(std::move(file)) {
+  const SignalsBlocked blocked;
+  thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
+}
+
 void OrderFile::save(const wire::Kept& kept, OnSaved on_saved) {
   const std::string body = kept.SerializeAsString();
   const std::lock_guard lock(mutex_);
@@ -42,13 +49,11 @@ void OrderFile::save(const wire::Kept& kept, OnSaved on_saved) {
   on_saved_ = std::move(on_saved);
   is_new_ = true;
   changed_.notify_one();
-  if (thread_.joinable()) return;
-  const SignalsBlocked blocked;
-  thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
-  pthread_setname_np(thread_.native_handle(), "leash-orders");
 }
 
 void OrderFile::keep(const std::stop_token& stop) {
+  io::begin_thread("leash-orders");
+  if (std::unique_lock lock(mutex_); !changed_.wait(lock, stop, [this] { return is_new_; })) return;
   io::remove_drafts({file_});
   Result<> saved;
   for (std::unique_lock lock(mutex_); is_new_ || !stop.stop_requested(); lock.lock()) {

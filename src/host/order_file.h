@@ -1,5 +1,5 @@
 // A node's file of operators' orders. A thread of its own writes it, so a slow disk holds up no
-// node. Where no order was ever given, there is neither file nor thread.
+// node. Where no order was ever given, there is no file.
 #pragma once
 
 #include <condition_variable>
@@ -23,7 +23,7 @@ class OrderFile {
  public:
   using OnSaved = std::function<void(const Result<>&)>;
 
-  explicit OrderFile(std::filesystem::path file) : file_(std::move(file)) {}
+  explicit OrderFile(std::filesystem::path file);
 
   // It takes the place of any that is still waiting. It is written again each second while that
   // fails, or if the file goes. `on_saved` hears of each write, on the other thread.

@@ -1,19 +1,20 @@
 #include "host/outlet.h"
 
-#include <pthread.h>
-
 #include <utility>
 
 #include "host/patience.h"
 #include "host/signals_blocked.h"
+#include "io/thread.h"
 
 namespace leash::host {
 
 Outlet::Outlet(std::function<void(std::uint64_t)> on_loss, const char* thread_name)
     : on_loss_(std::move(on_loss)) {
   const SignalsBlocked blocked;
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-  pthread_setname_np(thread_.native_handle(), thread_name);
+  thread_ = std::jthread([this, thread_name](const std::stop_token& stop) {
+    io::begin_thread(thread_name);
+    run(stop);
+  });
 }
 
 void Outlet::offer(Call call) {

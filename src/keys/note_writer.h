@@ -26,7 +26,7 @@ class NoteWriter {
       waiting_ = waiting_ ? waiting_->raised_to(mark) : mark;
       if (std::exchange(is_writing_, true)) return;
     }
-    writer_ = std::async(std::launch::async, [this] {
+    writer_ = std::async(std::launch::async | std::launch::deferred, [this] {
       while (const std::optional<Mark> next = take_waiting()) {
         retry_ = {};
         const Result<> saved = note_.raise(*next);
@@ -35,6 +35,7 @@ class NoteWriter {
         retry_ = keep_trying([this, next] { return note_.raise(*next); });
       }
     });
+    if (writer_.wait_for(0s) == std::future_status::deferred) writer_.wait();  // No thread started.
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "leash/base_test.h"
 
 #include "bases/bench_terminal.h"
+#include "io/disk/descriptor.h"
 #include "library/motors.h"
 
 namespace leash {
@@ -41,6 +42,7 @@ void BaseTest::add_odometry(RobotClock::time_point measured, double linear_m_s,
 
 std::string BaseTest::run(int trials) {
   const host::RobotConfig& config = parts_->setup.config;
+  io::fill_standard_descriptors();
   io::Loop loop;
   Motors motors(loop, parts_->setup, {}, [&](const bases::Reckoning& now) {
     parts_->odometry.add(now.measured, 0us, now.linear_m_s, now.angular_rad_s);

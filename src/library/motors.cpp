@@ -23,7 +23,7 @@ NativeBase descriptor_base(int fd, std::string format, DescriptorOptions options
   const bases::DescriptorBase trial(fd, format, options);
   auto recipe = std::make_shared<NativeBase::Recipe>();
   recipe->is_keeper = false;
-  recipe->fd = io::Descriptor(fcntl(fd, F_DUPFD_CLOEXEC, 0));
+  recipe->fd = io::Descriptor(fcntl(fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
   recipe->format = std::move(format);
   recipe->options = options;
   return NativeBase(std::move(recipe));

@@ -17,6 +17,8 @@
 #include "host/robot/deployed_robot.h"
 #include "host/signals_blocked.h"
 #include "host/unforked.h"
+#include "io/disk/descriptor.h"
+#include "io/thread.h"
 #include "library/embedded.h"
 #include "library/motors.h"
 #include "log/hindrance.h"
@@ -66,12 +68,13 @@ class Robot::Impl : public host::Unforked {
              }),
         robot(loop, setup.config, base, voice),
         stopped(std::async(std::launch::async, [this]() noexcept {
-          pthread_setname_np(pthread_self(), "leash-control");
+          io::begin_thread("leash-control");
           loop.run();
           robot.custodian().begin_last_call();  // Robots that end together wait together.
         })) {}
 
   static std::unique_ptr<Impl> start(const Setup& setup, const Notice& notice) {
+    io::fill_standard_descriptors();
     const host::SignalsBlocked blocked;
     auto impl = std::make_unique<Impl>(setup, notice);
     std::atexit(stop_all);  // Anew each time, to come before the destructor of this one's base.

@@ -1,6 +1,5 @@
 #include "retention/custodian.h"
 
-#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -15,6 +14,7 @@
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "io/net/address.h"
+#include "io/thread.h"
 #include "log/images/image_budget.h"
 #include "log/images/images.h"
 #include "log/read/outline.h"
@@ -234,7 +234,7 @@ void Custodian::write_images(io::Disk& disk, BootId boot, const CustodySettings&
 }
 
 void Custodian::archive_segments(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "leash-archive");
+  io::begin_thread("leash-archive");
   // On Linux this holds for one thread. Disk schedulers that know priorities follow it too.
   setpriority(PRIO_PROCESS, gettid(), 19);
   Random random(static_cast<std::uint64_t>(boot_));

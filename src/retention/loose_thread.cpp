@@ -1,9 +1,10 @@
 #include "retention/loose_thread.h"
 
 #include <fmt/core.h>
-#include <pthread.h>
 
 #include <utility>
+
+#include "io/thread.h"
 
 namespace leash::retention {
 
@@ -15,7 +16,7 @@ void LooseThread::Tether::warn(const std::string& sentence) {
 LooseThread::LooseThread(const char* name, io::Warn warn, std::function<void(Tether&)> work) {
   tether_->warn_ = std::move(warn);
   thread_ = std::thread([name, tether = tether_, work = std::move(work)] {
-    pthread_setname_np(pthread_self(), name);
+    io::begin_thread(name);
     work(*tether);
     tether->ended_.set_value();
   });

@@ -25,6 +25,7 @@
 #include "io/clock.h"
 #include "io/disk/descriptor.h"
 #include "io/net/socket_address.h"
+#include "io/thread.h"
 
 namespace leash::vda5050 {
 namespace {
@@ -47,7 +48,7 @@ class Broker::Line {
       : settings_(settings.broker), prefix_(settings.topic_prefix()), client_(std::move(client)) {}
 
   void run() {
-    pthread_setname_np(pthread_self(), "leash-mqtt");
+    io::begin_thread("leash-mqtt");
     while (!closing_) {
       try {
         serve_in_either_version(find_host());

@@ -113,12 +113,14 @@ void DeployedRobot::add_odometry(Instant measured, double linear_m_s, double ang
 }
 
 void DeployedRobot::mark(std::string note) {
+  if (const std::lock_guard lock(marks_mutex_); !marks_.try_take(loop_.clock().now(), kMarkRate)) {
+    return dropped_mark_.post([this] {
+      warnings_.say(loop_.clock().now(), "dropped a mark, since over one a second keep coming");
+    });
+  }
   note.resize(std::min(note.size(), kMaxNoteBytes));
   loop_.post([this, note = std::move(note)] {
     const io::Clock& clock = loop_.clock();
-    if (!marks_.try_take(clock.now(), kMarkRate)) {
-      return warnings_.say(clock.now(), "dropped a mark, since over one a second keep coming");
-    }
     custodian_.keep_clip({clock.now(), clock.wall(), "marked: " + note, true});
     host_.control()->note_mark(note);
   });
@@ -207,7 +209,7 @@ void DeployedRobot::set_priority(TaskId id, double priority) {
 }
 
 void DeployedRobot::follow_tasks() {
-  loop_.post([this] {
+  new_tasks_.post([this] {
     host_.control()->follow_tasks();
     if (change_listener_) change_listener_();
   });
@@ -221,11 +223,11 @@ void DeployedRobot::set_model(std::string version, std::string fallback) {
   const std::lock_guard lock(pin_mutex_);
   if (std::exchange(pin_, pin) == pin) return;
   saved_pin_.save(pin);
-  loop_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });
+  new_pin_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });
 }
 
 void DeployedRobot::set_radio(std::string cell, double mbit_s) {
-  loop_.post([this, cell = std::move(cell), mbit_s] {
+  new_radio_.post([this, cell = std::move(cell), mbit_s] {
     told_radio_ = true;
     host_.control()->set_radio(cell, mbit_s);
   });

@@ -23,6 +23,7 @@
 #include "host/robot/robot_host.h"
 #include "host/robot/saved_pin.h"
 #include "io/net/secure_network.h"
+#include "io/newest.h"
 #include "io/warnings.h"
 #include "jpeg/frame_filter.h"
 
@@ -135,7 +136,12 @@ class DeployedRobot {
   // Each one's bytes, and what hands it to the Control.
   std::deque<std::pair<std::size_t, std::function<void()>>> images_;
   std::size_t image_bytes_ = 0;
+  std::mutex marks_mutex_;
   io::TokenBucket marks_;
+  io::Newest dropped_mark_{loop_};
+  io::Newest new_tasks_{loop_};
+  io::Newest new_pin_{loop_};
+  io::Newest new_radio_{loop_};
   Tracker tracker_;
   std::mutex pin_mutex_;
   std::optional<robot::Pin> pin_;  // The last that was asked for.

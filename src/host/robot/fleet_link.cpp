@@ -12,6 +12,7 @@
 #include "base/quotes.h"
 #include "host/robot/deployed_robot.h"
 #include "host/signals_blocked.h"
+#include "io/thread.h"
 #include "log/hindrance.h"
 #include "vda5050/broker.h"
 
@@ -85,7 +86,7 @@ class FleetLink::Running final : vda5050::Robot {
 
  private:
   void run(const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "leash-vda5050");
+    io::begin_thread("leash-vda5050");
     while (!stop.stop_requested()) {
       step();
       std::unique_lock lock(sensed_mutex_);

@@ -15,6 +15,7 @@
 
 #include "base/time.h"
 #include "host/signals_blocked.h"
+#include "io/thread.h"
 
 namespace leash::host {
 namespace {
@@ -98,6 +99,7 @@ std::jthread watch_wifi(std::string interface, std::function<void(const AccessPo
   const SignalsBlocked blocked;
   return std::jthread([socket = std::move(socket), family, interface = std::move(interface),
                        on_change = std::move(on_change)](const std::stop_token& stop) {
+    io::begin_thread("leash-wifi");
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;

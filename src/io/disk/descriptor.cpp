@@ -77,6 +77,12 @@ std::uint64_t count_forks() {
   return kept_descriptors().forks;
 }
 
+void fill_standard_descriptors() {
+  int number = 0;
+  while (number >= 0 && number <= STDERR_FILENO) number = ::open("/dev/null", O_RDWR);
+  if (number >= 0) ::close(number);
+}
+
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
   std::swap(number_, other.number_);
   std::swap(kept_, other.kept_);

@@ -25,6 +25,10 @@ tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::pat
 // It grows with each fork of this process.
 std::uint64_t count_forks();
 
+// Opens /dev/null as each of standard input, output and error that is closed. Otherwise a port or a
+// log would get that number, and the console's lines with it.
+void fill_standard_descriptors();
+
 // A call that fails leaves the cause in errno.
 class Descriptor {
  public:

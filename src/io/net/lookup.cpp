@@ -1,6 +1,7 @@
 #include "io/net/lookup.h"
 
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -15,11 +16,15 @@ struct Lookup::State {
 // neither other names nor the process's exit.
 Lookup::Lookup(std::string target, Callback callback) : state_(std::make_shared<State>()) {
   state_->callback = std::move(callback);
-  std::thread([state = state_, target = std::move(target)] {
-    const Answer answer = resolve_addresses(target);
-    const std::lock_guard lock(state->mutex);
-    if (state->callback) state->callback(answer);
-  }).detach();
+  try {
+    std::thread([state = state_, target = std::move(target)] {
+      const Answer answer = resolve_addresses(target);
+      const std::lock_guard lock(state->mutex);
+      if (state->callback) state->callback(answer);
+    }).detach();
+  } catch (const std::system_error& error) {
+    state_->callback(fail("cannot start a thread to look a name up: {}", error.what()));
+  }
 }
 
 Lookup::~Lookup() {

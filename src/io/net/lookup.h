@@ -11,7 +11,8 @@
 namespace leash::io {
 
 // Calls back once, on a thread of its own, unless it is destroyed first. The destructor waits for a
-// callback that has begun, so the callback should only hand the answer over.
+// callback that has begun, so the callback should only hand the answer over. If no thread can
+// start, the constructor calls back with that failure.
 class Lookup {
  public:
   using Answer = Result<std::vector<Address>>;

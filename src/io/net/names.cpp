@@ -36,8 +36,8 @@ struct Names::State {
     answered.notify_all();
   }
 
-  std::mutex mutex;
-  std::condition_variable answered;
+  std::recursive_mutex mutex;  // A look-up that cannot start answers at once.
+  std::condition_variable_any answered;
   std::map<std::string, Name> names;
 };
 

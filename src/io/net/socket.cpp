@@ -3,6 +3,7 @@
 #include <net/if.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -129,7 +130,12 @@ class UdpSocket final : public Socket {
     if (!interface_.empty()) {
       if (clock_.now() - kIndexLasts > indexed_at_) {
         indexed_at_ = clock_.now();
-        interface_index_ = if_nametoindex(interface_.c_str());
+        // if_nametoindex() would need a free descriptor.
+        ifreq named{};
+        interface_.copy(named.ifr_name, IFNAMSIZ - 1);
+        const bool exists =
+            interface_.size() < IFNAMSIZ && ioctl(fd_.number(), SIOCGIFINDEX, &named) == 0;
+        interface_index_ = exists ? named.ifr_ifindex : 0;
       }
       if (interface_index_ == 0) return ENODEV;
     }

@@ -14,7 +14,7 @@ namespace leash::lab {
 Result<> run_bare_timer(const Site& site) {
   auto records = TRY(records::Writer::open(site.dir, "timer", records::Buffering::kNone));
   // The timers inherit this, and so keep watch from the first moment.
-  if (!host::run_urgently(pthread_self())) {
+  if (!host::run_urgently(pthread_self(), SCHED_FIFO)) {
     fmt::print(stderr,
                "The robots have no real-time priority, so an overloaded machine can make them miss "
                "ticks. Allow it with `ulimit -r 40`.\n");

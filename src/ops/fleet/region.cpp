@@ -123,11 +123,11 @@ Polls RegionPoller::ask() {
   return round;
 }
 
-// All at once, so that a site which is cut off holds up no other.
+// All at once, so that a site which is cut off holds up no other. With no thread to spare, in turn.
 Polls RegionPoller::ask_each() {
   std::map<std::string, std::future<Poll>> asked;
   for (auto& [site, poller] : pollers_) {
-    asked[site] = std::async(std::launch::async, &Poller::ask, &poller);
+    asked[site] = std::async(std::launch::async | std::launch::deferred, &Poller::ask, &poller);
   }
   Polls round;
   for (auto& [site, poll] : asked) round[site] = poll.get();

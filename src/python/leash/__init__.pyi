@@ -130,7 +130,8 @@ class Robot:
     In a multiprocessing worker it closes as the target returns, and none can start after that.
 
     Callbacks run with signals blocked, and processes that they start inherit that. Only SIGTERM
-    is open, and only if the program has a handler for it.
+    is open, and only if the program has a handler for it, and no thread that has called a robot
+    blocked it.
     """
     def __init__(self, config: str | os.PathLike[str], base: Base,
                  notice: Callable[[str], object] | None = None) -> None:

@@ -1,6 +1,8 @@
 """Programs that a Python listener starts."""
 import signal
 
+import pytest
+
 from rig import wait_for
 
 SETUP = """
@@ -25,3 +27,17 @@ def test_with_no_handler_no_sigterm_can_end_the_robot_on_a_listeners_thread(site
     robot.do("robot.on_task_end(lambda _: children.extend(signal.pthread_sigmask(0, ())))")
     robot.do("robot.finish_task(robot.set_task('go'))")
     assert wait_for(lambda: signal.SIGTERM in robot.do("list(map(int, children))"), 20)
+
+
+@pytest.mark.parametrize("handler", ["signal.SIG_IGN", "lambda *_: None"])
+def test_a_listener_leaves_sigterm_to_a_program_that_waits_for_it(site, handler):
+    robot = site.robot(task="", setup=f"""{SETUP}
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+signal.signal(signal.SIGTERM, {handler})
+def signalled(_):
+    os.kill(os.getpid(), signal.SIGTERM)
+    children.append(None)
+""")
+    robot.do("robot.on_task_end(signalled); robot.finish_task(robot.set_task('go'))")
+    assert wait_for(lambda: robot.do("len(children)"), 20)
+    assert robot.do("bool(signal.sigtimedwait([signal.SIGTERM], 0))")

@@ -13,6 +13,7 @@
 #include "host/entropy.h"
 #include "host/patience.h"
 #include "io/disk/posix_disk.h"
+#include "io/thread.h"
 
 namespace leash::host {
 namespace {
@@ -135,8 +136,10 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
   }
   saved_tightenings_ = tried_tightenings_ = tightenings_;
   timer_.set(clock.now() + kLookPeriod);
-  thread_ = std::jthread([this] { loop_.run(); });
-  pthread_setname_np(thread_.native_handle(), "leash-restraint");
+  thread_ = std::jthread([this] {
+    io::begin_thread("leash-restraint");
+    loop_.run();
+  });
 }
 
 Restraints::~Restraints() {

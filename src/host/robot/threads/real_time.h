@@ -10,10 +10,11 @@ namespace leash::host {
 inline constexpr int kUrgentPriority = 40;
 
 // Puts `thread` ahead of all ordinary ones, if the system allows it. It stays below the kernel's
-// interrupt threads, at 50, which the motors' own bus may need.
-inline bool run_urgently(pthread_t thread) {
+// interrupt threads, at 50, which the motors' own bus may need. By default no thread that it
+// starts inherits the priority, since a tick could not preempt that one.
+inline bool run_urgently(pthread_t thread, int policy = SCHED_FIFO | SCHED_RESET_ON_FORK) {
   constexpr sched_param kPriority{.sched_priority = kUrgentPriority};
-  return pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
+  return pthread_setschedparam(thread, policy, &kPriority) == 0;
 }
 
 // Whether a thread that this one starts would be allowed that.
