@@ -33,7 +33,7 @@ a few hundred random bytes often read as valid blocks, and so cannot be told fro
 
 ## Where it runs
 
-The robot counts only when a frame does not end as it should, so a sound frame costs it 0.01 ms. The server
+The robot counts a sensor's blocks as it compares them. A rendered frame is counted only if it does not end as it should. The server
 always counts, also for a model that takes JPEG bytes, since that model's decoder would be as lenient. The
 built-in model needs neither: it reads no pixels, and only the lab's camera feeds it.
 
@@ -76,9 +76,7 @@ only while nothing moves. That costs frames, where a longer run would let patche
 | Count a progressive JPEG's blocks | It needs most of a decoder, and no camera makes them. They are refused from sensors. |
 
 At first, 256 bytes from a frame's middle were sought in the last frame, at any bit. A driver that went round twelve buffers under a clock
-beat that: 300 of 300 frames were taken, and now only the first 12. Now each frame leaves 32 samples of 64 bytes, which are chosen by their own bits as in
-MinHash. A frame that shares half with any of the last 1,024 is a repeat. One shared sample would not do, since a logo would then stop a sound camera.
-The filter takes 0.4 ms for a frame of 17 kB once it remembers 1,024, and 1.0 ms for one of 390 kB. It drops no more of a still scene's frames than before.
+beat that: 300 of 300 frames were taken, and now only the first 12. Samples of coded bits, chosen as in MinHash, mended that, and gave way to [digests of decoded parts](frozen-parts.md).
 
 A fixed banner along the top has the bytes of an old start, so 59 of 60 such frames are dropped. No rule can tell the two apart, and the message names both.
 
