@@ -145,7 +145,7 @@ def test_a_controller_that_stalls_takes_no_stale_command(site):
     firmware.reaches(0.8)
     pause(firmware.process)
     time.sleep(1)
-    assert says(robot, "the keeper on tty does not answer")
+    assert says(robot, f"the keeper on {site.folder}/tty does not answer")
     firmware.process.send_signal(signal.SIGCONT)
     woken = now()
     assert firmware.wait_for(lambda: any(sent.v == 0.8 for _, sent in firmware.taken(woken)), 30)
