@@ -44,6 +44,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [Frozen parts of a JPEG](frozen-parts.md) | current |
 | [Raw cameras](raw-cameras.md) | current |
 | [Whole pictures: count the blocks](whole-pictures.md) | current |
 

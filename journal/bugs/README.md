@@ -144,6 +144,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A JPEG whose lowest quarter had frozen drove on](half-frozen-jpeg-drives.md) | fixed |
 | [A ROS image with hidden padding drove the robot](padded-image-drives-sheared.md) | fixed |
 | [A forward step of the wall clock made a frame look younger](forward-step-makes-frame-younger.md) | fixed |
 | [A frozen, nearly black raw picture drives under a drawn clock](dark-frozen-picture-drives.md) | fixed |
@@ -152,16 +153,20 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A holed JPEG spoilt every frame that carried it as a past one](damaged-frame-spoils-later-ones.md) | fixed |
 | [A relay could keep asking for a frame that never came](slow-camera-is-never-asked.md) | fixed |
 | [A second publisher on a sensor's topic steered the robot](second-camera-steers-robot.md) | fixed |
+| [A stuck camera passed with each new Huffman table](stuck-jpeg-with-own-tables-drives.md) | fixed |
 | [A stuck camera that kept stamping its last picture drove a robot 5 m](frozen-camera-drives.md) | fixed |
 | [A very fast camera wraps the robot's table of frames](fast-camera-wraps-frame-table.md) | fixed |
 | [A whole frame that looked torn was refused while the scene stood still](whole-frame-refused-for-ever.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
 | [A whole progressive JPEG was cut, and then refused as cut](whole-progressive-jpeg-cut.md) | fixed |
+| [An `nv12` picture with frozen colours drove on](torn-nv12-colours-drive.md) | fixed |
 | [An old start, or a few old bytes, passed for a whole JPEG](small-old-patch-passes.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
+| [Each restart drove a robot on its stuck camera's buffers](restart-drives-on-stuck-buffers.md) | fixed |
 | [Frames that come close together make the camera seem fast](frame-period-sticks.md) | fixed |
 | [Frames waited in vain for a camera that delivers late](slower-camera-stalls-robot.md) | fixed |
 | [Handing a frame over twice wiped the past frames](repeated-frames.md) | fixed |
 | [JPEGs with an old frame's bytes drove](stale-tail-flat-bottom.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
 | [Late frames of a camera whose clock was ahead passed as fresh](late-frames-of-fast-clock-pass-as-fresh.md) | fixed |
+| [Torn raw pictures from ten buffers drove on](torn-raw-from-ten-buffers-drives.md) | fixed |
 
 ## Guard
 
@@ -270,6 +275,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Programs started from a listener ignore SIGTERM](listener-children-ignore-signals.md) | open |
 | [A Notice that called the robot read freed memory](notice-reads-freed-robot.md) | fixed |
 | [A Python listener of over 3 s crashed the program's exit](slow-listener-crashes-exit.md) | fixed |
+| [A Python listener swallowed the SIGTERM that its program waited for](listener-swallows-awaited-sigterm.md) | fixed |
 | [A Robot in a global crashed in mid-brake at exit](global-robot-aborts-at-exit.md) | fixed |
 | [A Robot in a multiprocessing worker did not brake at its exit](no-brake-at-worker-exit.md) | fixed |
 | [A blocked Notice hung close() and the exit](blocked-notice-hangs-exit.md) | fixed |
@@ -282,10 +288,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A paused ROS robot that was told to exit sent no zero and did not sign off](sigterm-after-pause-no-sign-off.md) | fixed |
 | [A robot's program could not exit while a sync of its log hung](hung-log-blocks-exit.md) | fixed |
 | [A second close() returned while the robot still drove](second-close-returns-early.md) | fixed |
+| [A setter that was called with no pause used up memory](busy-caller-grows-memory.md) | fixed |
 | [A slow error hook crashed a Python program's exit](slow-error-hook-crashes-exit.md) | fixed |
+| [A thread that a base started inherited the tick's priority](base-thread-inherits-tick-priority.md) | fixed |
 | [At an exit, listeners heard a `done` that the log never had](unlogged-done-told-at-exit.md) | fixed |
+| [Leash's own threads outranked its tick](own-threads-outrank-the-tick.md) | fixed |
 | [Python's `reload_key()` made another thread's stop wait for the disk](reload-key-holds-up-python-stop.md) | fixed |
 | [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
+| [With standard error closed, the console wrote to the motors](closed-stderr-writes-to-motors.md) | fixed |
 | [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
 | [exit() lost task ends, and hung if a listener called it](exit-and-listeners.md) | fixed |
 
@@ -460,6 +470,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A large frame or goal image never arrives](large-image-never-arrives.md) | fixed |
 | [A line that lost 0.1% of its packets often got no parity](light-loss-gets-no-parity.md) | fixed |
 | [A lone relay's restart cost up to 2.19 s](lone-relay-restart.md) | fixed |
+| [A name look-up aborted a robot that could start no thread](name-lookup-aborts-robot.md) | fixed |
 | [A name lookup of over 1.3 s meant no link, ever, and no message](slow-name-lookup.md) | fixed |
 | [A relay whose port was blocked passed for well](new-port-hides-cut-off-relay.md) | fixed |
 | [A short, slow waypoint path never drove](slow-short-path-stands.md) | fixed |
@@ -476,6 +487,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Relays that share one `address` never dial each other](relays-share-one-address.md) | fixed |
 | [Robots jam a slow radio with their own frames](radio-dip-jams-fleet.md) | fixed |
 | [Robots stayed with the old relay after its replacement took its host name](replacement-under-same-name.md) | fixed |
+| [With no descriptor free, a robot with `interfaces` sent nothing](no-free-descriptor-silences-radios.md) | fixed |
 
 ## Orders
 
