@@ -35,6 +35,10 @@ struct ModelRow {
   const wire::Observation& observation;
 };
 
+// The parts of a robot's task that a model may be given.
+enum class TaskInput : std::uint8_t { kInstruction, kGoal };
+using TaskInputs = std::vector<TaskInput>;
+
 // No size is worth a trial that takes so long, and the slot is wanted for real calls.
 inline constexpr Duration kTrialBudget = 2s;
 
@@ -103,6 +107,10 @@ class Model {
   virtual bool start_check(Instant /*now*/, CallId /*call*/) { return false; }
   // A frame that the model should take, and that differs with the number. None: it has no such.
   virtual std::optional<wire::Observation> make_up_frame(std::size_t /*number*/) { return {}; }
+  // Those that reach the model.
+  [[nodiscard]] virtual TaskInputs task_inputs() const {
+    return {TaskInput::kInstruction, TaskInput::kGoal};
+  }
   // How many calls the model says that it runs at once. Zero: it does not say.
   [[nodiscard]] virtual int stated_width() { return 0; }
 };

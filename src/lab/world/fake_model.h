@@ -22,6 +22,9 @@ class FakeModel final : public server::Model {
   void cancel(Instant now, server::CallId call) override;
   // As an adapter makes them up: a random state, under the warm-up's instruction.
   std::optional<wire::Observation> make_up_frame(std::size_t number) override;
+  [[nodiscard]] server::TaskInputs task_inputs() const override {
+    return {server::TaskInput::kInstruction};
+  }
 
   // For whoever drives the model, never for the server: it would give away the drawn latency.
   // Read it again after every call.

@@ -63,20 +63,24 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
   constexpr std::size_t kSamples = 20;
   const auto most = static_cast<int>(config.max_batch);
   if (most == 1) return "";
+  // A model that mixes up one batch in five passes so many less than once in a thousand checks.
+  constexpr int kLeastBatches = 32;
   server::BatchProof proof(1);
   for (std::size_t sample = 1; sample <= kSamples; ++sample) {
     const wire::Observation frame = sample_observation(config, sample);
-    proof.take_single({.observation = frame},
-                      TRY(caller.answer({&frame, 1}, config.warm_up_timeout)).front());
+    proof.take_made_up({.observation = frame},
+                       TRY(caller.answer({&frame, 1}, config.warm_up_timeout)).front());
   }
   bool shows_order = true;
   std::string complaint;
   // A random model may need a few tries to show how random it is.
-  for (int tries = 4; proof.size() < most;) {
+  for (int tries = 4, batches = 0;
+       proof.size() < most || proof.is_suspended() || (shows_order && batches < kLeastBatches);) {
     std::vector<wire::Observation> frames;
-    for (const server::ModelRow& row : proof.next_trial(proof.size() + 1)) {
+    for (const server::ModelRow& row : proof.next_trial(std::min(proof.size() + 1, most))) {
       frames.push_back(row.observation);
     }
+    if (frames.size() > 1) ++batches;
     if (frames.empty() && !shows_order) {
       return "batch    untested, since the model fails made-up frames\n";
     }
@@ -90,23 +94,30 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
       return fail(
           "in a batch, {}: mend the model, or set model.max_batch = {}. If it samples, see "
           "model.seed.name",
-          complaint, proof.is_suspended() ? 1 : proof.size());
+          complaint, proof.is_suspended() || proof.size() == most ? 1 : proof.size());
     }
   }
-  const std::string_view unused =
-      most == 2 ? "note     calls stay single, since each batch needs room for a row whose answer "
-                  "is known; for batches, set model.max_batch to 3 or more\n"
-                : "";
+  std::string notes;
+  if (!complaint.empty()) {
+    notes = fmt::format(
+        "note     in one batch, {}. {}\n", complaint,
+        proof.varies_alone() ? "A frame got different answers alone too" : "Later tries passed");
+  }
+  if (most == 2) {
+    notes +=
+        "note     calls stay single, since each batch needs room for a row whose answer is known; "
+        "for batches, set model.max_batch to 3 or more\n";
+  }
   if (shows_order) {
     return fmt::format("batch    each row got its own answer, in calls of 2 to {}\n{}", most,
-                       unused);
+                       notes);
   }
   return fmt::format(
       "batch    each row got an answer, in calls of 2 to {}. The answers are too alike or too "
       "random "
       "to show their order, so a server makes single calls until real frames show it. If the model "
       "samples, have it take a seed: see model.seed.name\n{}",
-      most, unused);
+      most, notes);
 }
 
 bool takes_only_json(Config config, const Tensors& inputs) {

@@ -95,6 +95,13 @@ class RemoteModel final : public server::Model {
     return now - last_answer_ >= (is_in_doubt ? kCheckIfInDoubt : kCheckIfIdle) && check(call);
   }
 
+  [[nodiscard]] server::TaskInputs task_inputs() const override {
+    server::TaskInputs inputs;
+    if (!config_.instruction.name.empty()) inputs.push_back(server::TaskInput::kInstruction);
+    if (!config_.goal.image.name.empty()) inputs.push_back(server::TaskInput::kGoal);
+    return inputs;
+  }
+
   std::optional<wire::Observation> make_up_frame(std::size_t number) override {
     if (number == 1) spdlog::info("trying the model's sizes of batch before joining the pool");
     return sample_observation(config_, number);

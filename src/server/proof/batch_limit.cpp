@@ -7,7 +7,9 @@
 namespace leash::server {
 namespace {
 
-constexpr double kProofLastsS = 60;  // The known row tests only one place of each batch.
+// The known row tests only one place of each batch. A trial tests them all, after either of these.
+constexpr double kProofLastsS = 60;
+constexpr int kProofLastsBatches = 64;
 constexpr Duration kIdleProofLasts = 5min;
 constexpr int kRowsToShowTheGain = 8;
 // Beyond those, while real calls are far from the limit, trials for more take one part in so many
@@ -16,6 +18,10 @@ constexpr int kUnwantedShare = 100;
 // Nor is there a gain to show if, at this size, a frame still costs that share of a single call.
 constexpr int kRowsToShowNoGain = 4;
 constexpr double kLittleGain = 0.85;
+// Nor if calls take so long, and leave their plans little time to drive.
+constexpr Duration kSlowSingleCall = kLongestBudget / 2;
+constexpr Duration kSlowBatch = kLongestBudget * 3 / 4;
+constexpr int kUselessShare = 400;  // In place of kUnwantedShare, in any of those cases.
 constexpr Duration kLongestUsefulCall = kLongestBudget * 9 / 10;
 
 bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLongestUsefulCall; }
@@ -26,18 +32,16 @@ bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLon
 int BatchLimit::rows() const {
   const int proved = proof_.size();
   if (proof_.rows() == 1 || proved == most_ || proved + 1 == back_off_.size()) return proof_.rows();
-  return std::max(2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) -
-                         proof_.sentinel().lasting_rows());
+  return std::max(
+      2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - proof_.known_rows());
 }
 
 void BatchLimit::doubt(int rows) {
-  // An occasional known row stays due for as long as batches fail.
-  const int known = std::max(proof_.known_rows(), proof_.sentinel().is_due() ? 1 : 0);
-  if (rows > 1) doubted_.insert(std::min(rows + known, most_));
+  if (rows > 1) doubted_.insert(std::min(rows + proof_.known_rows(), most_));
 }
 
 void BatchLimit::on_return() {
-  proof_.on_return();
+  proof_.suspend();
   compiled_ = 1;
 }
 
@@ -47,14 +51,16 @@ void BatchLimit::succeed(const BatchLimit& earlier) {
 }
 
 // No batch with a known row has only two.
-int BatchLimit::next_size() const {
-  return std::max(proof_.size() + 1, is_named_ ? 2 : kLeastBatch);
-}
+int BatchLimit::next_size() const { return std::max(proof_.size() + 1, kLeastBatch); }
 
 bool BatchLimit::gains_little(const Curve& curve) const {
   return proof_.size() >= kRowsToShowNoGain &&
-         curve.median(kRowsToShowNoGain) >
-             kLittleGain * (kRowsToShowNoGain - (is_named_ ? 0 : 1)) * curve.median(1);
+         curve.median(kRowsToShowNoGain) > kLittleGain * (kRowsToShowNoGain - 1) * curve.median(1);
+}
+
+bool BatchLimit::promises_little(const Curve& curve) const {
+  return gains_little(curve) || curve.median(1) >= kSlowSingleCall ||
+         curve.median(next_size()) >= kSlowBatch;
 }
 
 bool BatchLimit::rehearses(const Curve& curve) const {
@@ -66,7 +72,7 @@ bool BatchLimit::rehearses(const Curve& curve) const {
 void BatchLimit::take_made_up(const ModelRow& row, const RowOutput& output) {
   if (has_joined_) return;
   ++made_up_;
-  proof_.take_single(row, output);
+  proof_.take_made_up(row, output);
 }
 
 // With a frame for each place, one trial proves a size.
@@ -87,17 +93,27 @@ bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, Model
   if (most_ == 1) return true;
   if (rows.size() == 1) {
     proof_.take_single(rows.front(), outputs.front());
-    if (proof_.lacks_examples()) {
+    if (proof_.ignores_tasks()) {
+      tell("", 1,
+           "the robots' tasks differ, but the model's answers have not been seen to depend on "
+           "them, so no test shows that each row gets its own task. If the model reads no "
+           "instruction, set model.instruction.name = \"\"");
+    } else if (proof_.lacks_examples()) {
       tell("", 1,
            "the model's answers are too alike or too random to show the order of rows. If it "
            "samples, see model.seed.name");
     }
     return true;
   }
-  if (known.last && answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
+  if (answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
   const Result<bool> admitted = proof_.admit(rows, known, outputs);
   if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
-  if (known.last) outputs.pop_back();
+  largest_unchecked_ = std::max(largest_unchecked_, static_cast<int>(outputs.size()));
+  if (++unchecked_ == kProofLastsBatches) {
+    unchecked_ = 0;
+    doubted_.insert(std::exchange(largest_unchecked_, 0));
+  }
+  outputs.pop_back();
   if (known.first) outputs.erase(outputs.begin());
   return admitted.value_or(false);
 }
@@ -106,15 +122,16 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   if (now < next_trial_) return {};
   const int proved = proof_.size();
   doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
-  const bool is_wanted = (proved < kRowsToShowTheGain && !gains_little(curve)) ||
-                         4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
+  const bool is_wanted = (proved < kRowsToShowTheGain && !promises_little(curve)) ||
+                         (largest_call_ > 1 && 4 * largest_call_ >= 3 * rows()) ||
+                         now >= next_unwanted_;
   // Batches that are surely too slow to drive are seldom worth a trial.
   if (proved > 1 && curve.least_median(kLeastBatch) >= kLongestUsefulCall &&
       now - kIdleProofLasts < proof_expires_) {
     if (now >= proof_expires_) proof_.suspend();
     return {};
   }
-  if (proved > 1 && (proof_.is_suspended() || proof_.has_suspects() || now >= proof_expires_)) {
+  if (proved > 1 && (proof_.is_suspended() || proof_.has_question() || now >= proof_expires_)) {
     on_trial_ = proved;
   } else if (!doubted_.empty()) {
     on_trial_ = *doubted_.begin();
@@ -158,12 +175,16 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
   }
   if (proof_.is_refuted()) {
     warn_(
-        "one batch has twice had its rows mixed up. Calls stay single until the model is "
-        "restarted, or names another load or version");
+        "the model has mixed up a batch's rows: that frame gets no other answer alone. Mend the "
+        "model. Calls stay single until it names another load or version, or this server is "
+        "restarted");
+  }
+  if (size > before) {
+    const int share = promises_little(curve) ? kUselessShare : kUnwantedShare;
+    next_unwanted_ = now + share * std::min(took, kLongestBudget);
   }
   if (proved == false) return true;
   doubted_.erase(on_trial_);
-  if (size > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
   if (!proved) {
     back_off_.on_failure(now, size, !is_answered && outputs.front().error().lost);
     tell("in a test of the model's batches, ", size, proved.error().message);

@@ -16,12 +16,8 @@ namespace leash::server {
 class BatchLimit {
  public:
   // `most` counts the known row.
-  BatchLimit(int most, bool is_named, std::uint64_t seed, Warn warn)
-      : most_(most),
-        is_named_(is_named),
-        random_(seed),
-        warn_(std::move(warn)),
-        proof_(random_(), is_named) {}
+  BatchLimit(int most, TaskInputs inputs, std::uint64_t seed, Warn warn)
+      : most_(most), random_(seed), warn_(std::move(warn)), proof_(random_(), std::move(inputs)) {}
 
   // Takes over what is true of any load at this address.
   void succeed(const BatchLimit& earlier);
@@ -61,10 +57,10 @@ class BatchLimit {
  private:
   [[nodiscard]] int next_size() const;
   [[nodiscard]] bool gains_little(const Curve& curve) const;
+  [[nodiscard]] bool promises_little(const Curve& curve) const;
   void tell(std::string_view where, int size, const std::string& why);
 
   int most_;
-  bool is_named_;
   bool has_joined_ = false;
   int made_up_ = 0;
   Random random_;
@@ -73,6 +69,8 @@ class BatchLimit {
   int largest_call_ = 1;
   int compiled_ = 1;
   std::set<int> doubted_;
+  int unchecked_ = 0;  // Real batches, since a trial last fell due for them.
+  int largest_unchecked_ = 0;
   int on_trial_ = 0;          // The size that the trial under way is to prove.
   bool repeating_ = false;    // A trial that was slow.
   std::pair<int, int> told_;  // The size that failed, and the one that was left.

@@ -16,7 +16,8 @@ constexpr int kMostSilences = 8;
 // One freak answer that matches a freak example could pass once by luck.
 constexpr int kLeastPasses = 2;
 // A verdict that stands must not rest on a frame that has two good answers.
-constexpr int kChecksOfAVerdict = 8;
+constexpr int kChecksOfAVerdict = 16;
+constexpr int kChecksOfADoubt = 3;
 
 std::vector<Answer> answers_in(const ModelOutputs& outputs) {
   std::vector<Answer> answers(outputs.size());
@@ -54,12 +55,6 @@ bool BatchProof::lacks_examples() const {
   return size_ == 1 && singles_ == kManySingles && !examples_.are_varied(likeness_);
 }
 
-void BatchProof::on_return() {
-  suspend();
-  sentinel_.watch_again();
-  if (flaw_) flaw_->stands = false;
-}
-
 void BatchProof::forget_frames() {
   if (!needs_order_ || is_open()) fall_to(1);
   needs_order_ = true;
@@ -75,12 +70,32 @@ void BatchProof::forget_frames() {
 }
 
 void BatchProof::take_single(const ModelRow& row, const RowOutput& output) {
-  Answer answer = answer_in(output);
-  if (answer.plan.empty()) return;
+  const ExamplePtr example = example_of(row.observation, answer_in(output));
+  if (example->answer.plan.empty() || is_refuted()) return;
   if (size_ == kLeastBatch) sentinel_.on_crowded_out();
+  sentinel_.expect(row.robot, example->answer);
+  const bool is_stranger = tasks_.is_stranger(row.observation);
+  tasks_.count(is_stranger);
+  if (is_stranger) {
+    tasks_.offer(example);
+    if (!tasks_.has_most_strangers()) return;
+    examples_ = {};
+    singles_ = 0;
+    suspend();
+  }
   singles_ = std::min(singles_ + 1, kManySingles);
-  sentinel_.expect(row.robot, answer);
-  add_example(example_of(row.observation, std::move(answer)));
+  add_example(example);
+}
+
+void BatchProof::take_made_up(const ModelRow& row, const RowOutput& output) {
+  const ExamplePtr example = example_of(row.observation, answer_in(output));
+  if (!example->answer.plan.empty()) add_example(example);
+}
+
+void BatchProof::drop_example(const ExamplePtr& example) {
+  examples_.remove(example);
+  if (latest_ == example) latest_.reset();
+  round_.reset();
 }
 
 void BatchProof::add_example(const ExamplePtr& example) {
@@ -94,7 +109,7 @@ void BatchProof::add_example(const ExamplePtr& example) {
 
 Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& known,
                                const ModelOutputs& outputs) {
-  if (is_suspended() || std::ssize(outputs) > size_) return false;
+  if (!may_drive() || std::ssize(outputs) > size_) return false;
   const std::vector all = answers_in(outputs);
   const std::span got = std::span(all).subspan(known.first ? 1 : 0, rows.size());
   Neighbours others;
@@ -115,7 +130,7 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
     if (const std::vector moved = sentinel_.traded(rows, got); !moved.empty()) {
       if (has_suspects()) return false;
       doubt_credit_ -= kBatchesPerDoubt;
-      sample(rows, known, moved.front(), got[moved.front()]);
+      sample(rows, known, moved.front(), got);
       for (const std::size_t row : moved) suspects_.emplace_back(rows[row].robot);
       return false;
     }
@@ -123,30 +138,37 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (got[row].plan.empty()) continue;
     sentinel_.expect(rows[row].robot, got[row]);
+    tasks_.count(/*is_stranger=*/false);
     // No trial has shown that this value keeps to its row.
     for (const std::string& name : likeness_.differing(got[row], usual_, Likeness::kWrongGap)) {
       if (shown_.covers({Trait::kNamed, name})) continue;
-      sample(rows, known, row, got[row]);
+      sample(rows, known, row, got);
       suspend();
       return false;
     }
   }
   if (const std::size_t row = 1 + random_() % (rows.size() - 1);
       ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty() && !has_suspects()) {
-    sample(rows, known, row, got[row]);
+    sample(rows, known, row, got);
   }
   return sentinel_.passes(known, all);
 }
 
 void BatchProof::sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
-                        const Answer& answer) {
+                        std::span<const Answer> got) {
   if (purpose_ == Purpose::kSample) purpose_ = Purpose::kNone;
   sample_ = {copy_of(rows, known), row + (known.first ? 1 : 0)};
-  sample_->rows[sample_->row] = example_of(rows[row].observation, answer);
+  sample_->rows[sample_->row] = example_of(rows[row].observation, got[row]);
+  for (std::size_t other = 0; other < rows.size(); ++other) {
+    if (&rows[other].observation == &rows[row].observation || got[other].plan.empty()) continue;
+    sample_->others.push_back(got[other]);
+  }
 }
 
 void BatchProof::catch_out(Batch batch, const Wrong& wrong) {
-  flaw_ = Flaw{.batch = std::move(batch), .is_mixed = wrong.is_anothers};
+  flaw_ = Flaw{.batch = std::move(batch),
+               .is_mixed = wrong.is_anothers,
+               .checks = wrong.is_anothers ? kChecksOfAVerdict : kChecksOfADoubt};
   round_.reset();
   purpose_ = Purpose::kNone;
 }
@@ -174,14 +196,14 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
 
 std::pair<BatchProof::Purpose, ExampleRows> BatchProof::choose_trial(int size) {
   if (flaw_ && flaw_->checks > 0) return {Purpose::kWronged, {flaw_->batch.rows[flaw_->batch.row]}};
-  if (flaw_ && flaw_->stands) return {};
-  if (flaw_ && (flaw_->is_mixed || !flaw_->is_confirmed)) {
-    return {Purpose::kReplay, flaw_->batch.rows};
-  }
+  if (is_refuted()) return {};
+  if (is_open()) return {Purpose::kReplay, flaw_->batch.rows};
   if (sample_) return {Purpose::kSample, {sample_->rows[sample_->row]}};
   if (repeat_ || (latest_ && wants_repeat())) {
     return {Purpose::kRepeat, {repeat_ ? repeat_ : latest_}};
   }
+  if (tasks_.next()) return {Purpose::kProbe, {tasks_.next()}};
+  if (tasks_.has_many_strangers()) return {};
   if (wants_repeat() || examples_.all().empty() || singles_ < least_singles_) return {};
   if (needs_order_ && !examples_.are_varied(likeness_)) return {};
   return {Purpose::kRound, next_of_round(size)};
@@ -189,13 +211,19 @@ std::pair<BatchProof::Purpose, ExampleRows> BatchProof::choose_trial(int size) {
 
 ExampleRows BatchProof::next_of_round(int size) {
   if (!round_ || round_->size() != size) {
-    round_.emplace(size, examples_.witnesses(likeness_), needs_order_);
+    std::vector witnesses = examples_.witnesses(likeness_);
+    // A task that has taken part in one round of this proof need not be in each.
+    std::erase_if(witnesses, [&](const Witness& one) {
+      return !is_stale_ && one.trait.kind <= Trait::kGoal && shown_.covers(one.trait);
+    });
+    round_.emplace(size, std::move(witnesses), needs_order_);
   }
   if (!flaw_ || round_->trials() > 0 || size > std::ssize(flaw_->batch.rows)) {
     return round_->next_trial(examples_.all(), random_);
   }
   // Each round starts with as much of the batch that failed as it has room for.
-  const auto& [failed, row] = flaw_->batch;
+  const ExampleRows& failed = flaw_->batch.rows;
+  const std::size_t row = flaw_->batch.row;
   ExampleRows rows(failed.begin(), failed.begin() + size);
   if (row >= rows.size()) rows.back() = failed[row];
   return rows;
@@ -207,10 +235,14 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
   if (purpose == Purpose::kNone) return false;
   const std::vector got = answers_in(outputs);
   if (trial_.size() == 1) {
-    // A passing error must not excuse a flaw.
-    const bool asks_again = purpose == Purpose::kWronged && got.front().plan.empty() &&
-                            ++flaw_->silences < kMostSilences;
-    if (!asks_again) judge_alone(purpose, got.front());
+    if (purpose == Purpose::kWronged) {
+      judge_wronged(got.front());
+    } else if (purpose != Purpose::kProbe) {
+      judge_alone(purpose, got.front());
+    } else if (const std::optional pair = tasks_.judge(got.front(), likeness_)) {
+      examples_.add_witness(*pair);
+      suspend();
+    }
     return false;
   }
   TRY(judge_rows(purpose, outputs, got));
@@ -219,31 +251,35 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
   return false;
 }
 
+// The frame of a row that was wrong has gone alone.
+void BatchProof::judge_wronged(const Answer& answer) {
+  const bool is_answered = !answer.plan.empty();
+  // A passing error must not excuse a flaw, and no error excuses a mix-up.
+  if (!is_answered && ++flaw_->silences < kMostSilences) return;
+  if (is_answered ? !likeness_.judge(answer, trial_.front()->answer) : flaw_->is_mixed) {
+    --flaw_->checks;
+    if (is_refuted()) fall_to(1);
+    return;
+  }
+  drop_example(trial_.front());
+  varies_alone_ = varies_alone_ || is_answered;
+  // The example was a freak, or has no one answer. Or if most were wrong, the model is another.
+  suspend();
+  if (std::exchange(flaw_, std::nullopt)->is_widespread) {
+    examples_ = {};
+    likeness_ = {};
+    fall_to(1);
+  }
+  // The model may be more random than it seemed.
+  repeat_ = latest_;
+}
+
 void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
   const ExamplePtr before = trial_.front();
   const bool is_answered = !answer.plan.empty();
   const std::optional wrong = is_answered ? likeness_.judge(answer, before->answer) : std::nullopt;
-  if (purpose == Purpose::kWronged && is_answered && !wrong) {
-    if (--flaw_->checks == 0 && flaw_->is_mixed) sentinel_.disbelieve();
-    return;
-  }
   const ExamplePtr renewed = is_answered ? example_of(before->observation, answer) : nullptr;
-  examples_.remove(before);
-  if (latest_ == before) latest_.reset();
-  round_.reset();
-  if (purpose == Purpose::kWronged) {
-    varies_alone_ = varies_alone_ || wrong.has_value();
-    // The example was a freak, or has no one answer. Or if most were wrong, the model is another.
-    suspend();
-    if (std::exchange(flaw_, std::nullopt)->is_widespread) {
-      examples_ = {};
-      likeness_ = {};
-      fall_to(1);
-    }
-    // The model may be more random than it seemed.
-    repeat_ = latest_;
-    return;
-  }
+  drop_example(before);
   if (purpose == Purpose::kSample) {
     for (const std::string& robot : std::exchange(suspects_, {})) sentinel_.forget(robot);
   }
@@ -252,7 +288,13 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
     if (is_answered) likeness_.add_repeat(before->answer, answer);
   } else if (Batch batch = *std::exchange(sample_, std::nullopt); wrong) {
     batch.rows[batch.row] = renewed;
-    catch_out(std::move(batch), *wrong);
+    Neighbours others;
+    // New weights would make it wrong too, but would give no other row its answer.
+    for (const Answer& other : batch.others) {
+      if (likeness_.gap(other, answer) <= 1) others.got.push_back(&other);
+    }
+    const Wrong how = likeness_.judge(before->answer, answer, others).value_or(*wrong);
+    catch_out(std::move(batch), how);
   }
   if (is_answered) add_example(renewed);
 }
@@ -294,17 +336,13 @@ Result<> BatchProof::judge_rows(Purpose purpose, const ModelOutputs& outputs,
     if (!wrong) continue;
     const bool is_again = flaw_ && trial_ == flaw_->batch.rows;
     if (is_again && !flaw_->is_confirmed) fall_to(1);
-    const bool was_mixed = is_again && flaw_->is_mixed;
     catch_out({trial_, row}, *wrong);
-    flaw_->is_confirmed = is_again;
-    flaw_->stands = was_mixed && flaw_->is_mixed;
-    if (is_again) flaw_->checks = flaw_->stands ? kChecksOfAVerdict : 1;
+    flaw_->is_confirmed = is_again && !flaw_->is_mixed;
+    if (flaw_->is_confirmed) flaw_->checks = 1;
     flaw_->is_widespread =
         2 * std::ranges::count_if(std::views::iota(row, got.size()),
                                   [&](auto at) { return judge_row(at).has_value(); }) >
         size;
-    flaw_->is_mixed = flaw_->is_mixed || was_mixed;
-    if (is_again && flaw_->is_mixed) fall_to(1);
     return row_got(row, got.size(), *wrong);
   }
   return {};

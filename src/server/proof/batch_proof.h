@@ -2,8 +2,8 @@
 //
 // A trial puts examples to the model in a batch, and each row must get the answer that it got
 // alone. A Qualification of such trials proves a size, and a Sentinel then watches the real
-// batches. A batch that got a wrong answer is kept, and has to pass before any other does. If its
-// rows are mixed up again, this load gets no more batches.
+// batches. If a row gets another's answer, though its frame repeats alone, this load gets no more
+// batches. A batch that got any other wrong answer is kept, and has to pass before any other does.
 #pragma once
 
 #include <cstddef>
@@ -15,6 +15,7 @@
 #include "base/random.h"
 #include "server/proof/qualification.h"
 #include "server/proof/sentinel.h"
+#include "server/proof/task_probe.h"
 
 namespace leash::server {
 
@@ -22,11 +23,10 @@ inline constexpr int kLeastBatch = 3;  // Two robots' rows, and the known one.
 
 class BatchProof {
  public:
-  // The load `is_named` if each reply tells it from the model's other loads.
-  explicit BatchProof(std::uint64_t seed, bool is_named = false)
+  explicit BatchProof(std::uint64_t seed, TaskInputs inputs = {})
       : random_(seed),
-        sentinel_(likeness_, is_named, random_()),
-        doubt_credit_(is_named ? 0 : kMostDoubts * kBatchesPerDoubt) {}
+        sentinel_(likeness_, random_()),
+        tasks_(std::move(inputs), examples_, shown_) {}
   BatchProof(const BatchProof&) = delete;
   BatchProof& operator=(const BatchProof&) = delete;
 
@@ -35,30 +35,32 @@ class BatchProof {
   // No batch may drive until a round of that size has passed again.
   [[nodiscard]] bool is_suspended() const { return size_ > 1 && (is_stale_ || is_open()); }
   void suspend() { is_stale_ = true; }
-  // The model was lost, and may be another now.
-  void on_return();
+  [[nodiscard]] bool may_drive() const { return size_ >= kLeastBatch && !is_suspended(); }
   // The frames so far were made up. The largest size must pass with real ones before any drives.
   void forget_frames();
-  // One batch has twice had its rows mixed up.
-  [[nodiscard]] bool is_refuted() const { return flaw_ && flaw_->stands && flaw_->checks == 0; }
-  // The most real rows that a call may hold now.
+  // The load has mixed up rows. Nothing undoes that.
+  [[nodiscard]] bool is_refuted() const { return flaw_ && flaw_->is_mixed && flaw_->checks == 0; }
+  // The most real rows that a call should hold now.
   [[nodiscard]] int rows() const {
-    return is_suspended() || size_ < kLeastBatch ? 1
-                                                 : std::max(1, size_ - sentinel_.lasting_rows());
+    return may_drive() && !tasks_.has_many_strangers() ? std::max(1, size_ - known_rows()) : 1;
   }
   [[nodiscard]] int known_rows() const { return sentinel_.rows(); }
   [[nodiscard]] Sentinel& sentinel() { return sentinel_; }
-  [[nodiscard]] const Sentinel& sentinel() const { return sentinel_; }
   // A frame whose task no trial has covered goes alone, and so becomes an example.
   [[nodiscard]] bool covers(const ModelRow& row) const {
-    return shown_.covers_task_of(row.observation);
+    return shown_.covers_task_of(row.observation) &&
+           tasks_.may_join(row.observation, sentinel_.known());
+  }
+  // The fleet's tasks differ, and the model's answers have not been seen to follow them.
+  [[nodiscard]] bool ignores_tasks() const {
+    return tasks_.is_in_vain() && tasks_.has_many_strangers();
   }
   // Many answers have been too alike, or too random, for any trial.
   [[nodiscard]] bool lacks_examples() const;
   // The last trial failed only because its round had ceased to show more.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
-  // A row of a real batch is in doubt, and the next trial will settle that.
-  [[nodiscard]] bool has_suspects() const { return !suspects_.empty(); }
+  // A wrong row, a doubtful one or a new task raises one, which the next trials will settle.
+  [[nodiscard]] bool has_question() const { return is_open() || has_suspects() || tasks_.next(); }
   // A row that seemed wrong in a batch has got two different answers alone, too.
   [[nodiscard]] bool varies_alone() const { return varies_alone_; }
   // From now on a round passes without showing an order. No robot may drive on such a proof.
@@ -66,6 +68,8 @@ class BatchProof {
 
   // Takes the answer to a real call of one row.
   void take_single(const ModelRow& row, const RowOutput& output);
+  // Likewise for a made-up frame, whose task means nothing.
+  void take_made_up(const ModelRow& row, const RowOutput& output);
   // Takes the outcome of a real batch, with the outputs of its `known` rows. True if its answers
   // may drive, and an error if the model was caught out.
   Result<bool> admit(std::span<const ModelRow> rows, const Known& known,
@@ -82,34 +86,37 @@ class BatchProof {
   static constexpr int kBatchesPerDoubt = 128;
   static constexpr int kMostDoubts = 4;
 
-  enum class Purpose : std::uint8_t { kNone, kRepeat, kSample, kWronged, kReplay, kRound };
+  enum class Purpose : std::uint8_t { kNone, kRepeat, kProbe, kSample, kWronged, kReplay, kRound };
 
   // A batch, and the row of it that is in question.
   struct Batch {
     ExampleRows rows;
     std::size_t row = 0;
+    std::vector<Answer> others;  // Of a sample: what the other frames got.
   };
   struct Flaw {
     Batch batch;
     bool is_mixed = false;       // The row got another's answer.
     bool is_confirmed = false;   // The batch has failed twice.
-    bool stands = false;         // It was mixed both times.
     bool is_widespread = false;  // Most rows were wrong.
-    int checks = 3;              // The row must yet get its own answer so often alone.
+    int checks = 0;              // The row must yet get its own answer so often alone.
     int silences = 0;            // Calls of that row alone that got no answer.
     int passes = 0;
   };
 
+  [[nodiscard]] bool has_suspects() const { return !suspects_.empty(); }
   [[nodiscard]] bool is_open() const { return flaw_ && !flaw_->is_confirmed; }
   [[nodiscard]] bool wants_repeat() const;
   void add_example(const ExamplePtr& example);
+  void drop_example(const ExamplePtr& example);
   void fall_to(int size);
   void catch_out(Batch batch, const Wrong& wrong);
   void sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
-              const Answer& answer);
+              std::span<const Answer> got);
 
   std::pair<Purpose, ExampleRows> choose_trial(int size);
   ExampleRows next_of_round(int size);
+  void judge_wronged(const Answer& answer);
   void judge_alone(Purpose purpose, const Answer& answer);
   Result<> judge_rows(Purpose purpose, const ModelOutputs& outputs, std::span<const Answer> got);
   Result<bool> advance_round(std::span<const Answer> got);
@@ -128,9 +135,10 @@ class BatchProof {
   int size_ = 1;
   bool is_stale_ = false;
   Traits shown_;
+  TaskProbe tasks_;
   Answer usual_;  // It passed the last round, and so has the named values that have never varied.
   std::vector<std::string> suspects_;  // Robots of `sample_` that seemed to have traded plans.
-  int doubt_credit_;
+  int doubt_credit_ = kMostDoubts * kBatchesPerDoubt;
 
   ExamplePtr latest_;            // Its answer is fresh, so a repeat of it shows the noise.
   ExamplePtr repeat_;            // It goes alone next.

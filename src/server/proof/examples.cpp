@@ -56,6 +56,16 @@ void Examples::add(const ExamplePtr& example, const Likeness& likeness) {
   if (needless != spare.end()) remove(*needless);
 }
 
+void Examples::add_witness(const Witness& witness) {
+  all_.insert(all_.end(), {witness.first, witness.second});
+  given_.push_back(witness);
+}
+
+void Examples::remove(const ExamplePtr& example) {
+  std::erase_if(given_, [&](auto& one) { return one.first == example || one.second == example; });
+  std::erase(all_, example);
+}
+
 bool Examples::are_varied(const Likeness& likeness) const {
   return std::ranges::any_of(all_, [&](const ExamplePtr& one) {
     return likeness.are_distinct(one->answer, all_.back()->answer);
@@ -63,7 +73,7 @@ bool Examples::are_varied(const Likeness& likeness) const {
 }
 
 std::vector<Witness> Examples::witnesses(const Likeness& likeness) const {
-  std::vector<Witness> found;
+  std::vector<Witness> found = given_;
   Traits seen;
   for (const ExamplePtr& example : all_ | std::views::reverse) {
     const auto note = [&](const Trait& trait) {

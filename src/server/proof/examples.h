@@ -2,6 +2,7 @@
 // a time, and differ as much as the fleet's own do.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <set>
 #include <string>
@@ -21,8 +22,9 @@ using ExamplePtr = std::shared_ptr<const Example>;
 using ExampleRows = std::vector<ExamplePtr>;
 
 // Something that the rows of a batch may differ in, and that a model may mix up by itself.
+// kFollowed: the two examples of its witness differ in only one input of their task.
 struct Trait {
-  enum Kind : std::uint8_t { kInstruction, kGoal, kNamed };
+  enum Kind : std::uint8_t { kInstruction, kGoal, kNamed, kFollowed };
 
   Kind kind;
   std::string name;
@@ -53,9 +55,14 @@ class Examples {
  public:
   // Keeps it if it has a new trait or a new kind of plan, or is due to replace an old one.
   void add(const ExamplePtr& example, const Likeness& likeness);
+  // Keeps both of its examples, until one is removed.
+  void add_witness(const Witness& witness);
+  [[nodiscard]] bool were_given(const Trait& trait) const {
+    return std::ranges::count(given_, trait, &Witness::trait) > 0;
+  }
   // All at once would never weed out those frames to which the model has no one answer.
   void allow_renewal() { renewals_ = 4; }
-  void remove(const ExamplePtr& example) { std::erase(all_, example); }
+  void remove(const ExamplePtr& example);
 
   // The newest is last.
   [[nodiscard]] const std::vector<ExamplePtr>& all() const { return all_; }
@@ -66,6 +73,7 @@ class Examples {
 
  private:
   std::vector<ExamplePtr> all_;
+  std::vector<Witness> given_;
   int renewals_ = 0;
 };
 

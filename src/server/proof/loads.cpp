@@ -5,18 +5,17 @@
 
 namespace leash::server {
 
-Loads::Loads(int most, std::uint64_t seed, Warn warn)
-    : most_(most), random_(seed), warn_(std::move(warn)) {
+Loads::Loads(int most, TaskInputs inputs, std::uint64_t seed, Warn warn)
+    : most_(most), inputs_(std::move(inputs)), random_(seed), warn_(std::move(warn)) {
   follow({});
 }
 
 void Loads::follow(const Load& load) {
   if (const auto known = std::ranges::find(entries_, load, &Entry::load); known != entries_.end()) {
-    if (!is_reachable(*known)) known->limit.proof().sentinel().watch_again();
     entries_.splice(entries_.begin(), entries_, known);
   } else {
     if (entries_.size() == kMostLoads) entries_.pop_back();
-    BatchLimit& limit = entries_.emplace_front(load, most_, random_(), warn_).limit;
+    BatchLimit& limit = entries_.emplace_front(load, most_, inputs_, random_(), warn_).limit;
     if (entries_.size() > 1) limit.succeed(std::next(entries_.begin())->limit);
     if (has_joined_) limit.join();
   }
@@ -33,9 +32,7 @@ void Loads::on_reply(const Load& before, const wire::ModelVersion& source) {
   }
   follow(last_);
   const auto leader = std::ranges::find(entries_, before, &Entry::load);
-  if (leader != entries_.end() && std::exchange(leader->follower, last_) != last_) {
-    strays_until_ = replies_ + kRecentReplies;
-  }
+  if (leader != entries_.end()) leader->follower = last_;
 }
 
 void Loads::join() {
@@ -75,20 +72,9 @@ int Loads::proved_rows() const {
   int size = most_;
   for (const Entry& entry : entries_) {
     const BatchProof& proof = entry.limit.proof();
-    if (is_reachable(entry)) size = std::min(size, proof.is_suspended() ? 1 : proof.size());
+    if (is_reachable(entry)) size = std::min(size, proof.may_drive() ? proof.size() : 1);
   }
-  return std::max(1,
-                  size - std::max(wants_known_row() ? 1 : 0, likely_limit().proof().known_rows()));
-}
-
-bool Loads::wants_known_row() const {
-  // Where calls go by turns, a load that is due waits for its turn.
-  const bool may_stray = replies_ < strays_until_;
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    const Sentinel& sentinel = entry.limit.proof().sentinel();
-    return is_reachable(entry) &&
-           (may_stray || entry.load == likely() ? sentinel.is_due() : sentinel.rows() > 0);
-  });
+  return std::max(1, size - likely_limit().proof().known_rows());
 }
 
 bool Loads::covers(const ModelRow& row) const {

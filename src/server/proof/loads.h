@@ -23,7 +23,7 @@ struct Load {
 class Loads {
  public:
   // `most` counts the known row.
-  Loads(int most, std::uint64_t seed, Warn warn);
+  Loads(int most, TaskInputs inputs, std::uint64_t seed, Warn warn);
 
   // Takes the source of a reply, to a call that began when last() was `before`.
   void on_reply(const Load& before, const wire::ModelVersion& source);
@@ -45,7 +45,6 @@ class Loads {
   // As BatchLimit's and BatchProof's, of all the loads that a call may reach.
   [[nodiscard]] int offered_rows() const;
   [[nodiscard]] int proved_rows() const;
-  [[nodiscard]] bool wants_known_row() const;
   [[nodiscard]] bool covers(const ModelRow& row) const;
   void on_real_call(int rows);
   void doubt(int rows);
@@ -56,8 +55,8 @@ class Loads {
   static constexpr std::uint64_t kRecentReplies = 4 * kMostLoads;
 
   struct Entry {
-    Entry(const Load& its, int most, std::uint64_t seed, const Warn& warn)
-        : load(its), limit(most, !its.id.empty(), seed, warn), follower(its) {}
+    Entry(const Load& its, int most, const TaskInputs& inputs, std::uint64_t seed, const Warn& warn)
+        : load(its), limit(most, inputs, seed, warn), follower(its) {}
 
     Load load;
     BatchLimit limit;
@@ -72,13 +71,13 @@ class Loads {
   [[nodiscard]] const Entry& likely_entry() const;
 
   int most_;
+  TaskInputs inputs_;
   Random random_;
   Warn warn_;
   std::list<Entry> entries_;  // The latest first.
   Load last_;
   bool has_joined_ = false;
   std::uint64_t replies_ = 0;
-  std::uint64_t strays_until_ = 0;  // In replies, after a call missed the load that was likely.
 };
 
 }  // namespace leash::server

@@ -76,8 +76,6 @@ Known Sentinel::known_for(std::span<const ModelRow> rows) {
 }
 
 bool Sentinel::passes(const Known& known, std::span<const Answer> all) {
-  unwatched_ = known.last ? 0 : unwatched_ + 1;
-  if (!known.last) return rows() == 0;
   const Answer& own = known.last->answer;
   bool are_alike = true;
   bool stands_out = true;
@@ -94,9 +92,6 @@ bool Sentinel::passes(const Known& known, std::span<const Answer> all) {
   }
   const bool shows_order =
       known.first ? likeness_.tells_apart(all.back(), own, known.first->answer) : stands_out;
-  // After an occasional row that showed nothing, every batch has one until one does.
-  passed_ = std::min(passed_, kFirstBatches - 1) + (shows_order ? 1 : 0);
-  if (rows() == 0) two_known_for_ = 0;
   return shows_order || (are_alike && !known.first);
 }
 

@@ -1,7 +1,6 @@
 // Watches the real batches of a load that has been proved, in case the model has changed since.
 //
-// A batch ends in an old frame whose answer is known. A model that names its loads tells of its own
-// changes, so once its first batches have passed, only an occasional one has that row.
+// Every batch ends in an old frame whose answer is known.
 #pragma once
 
 #include <map>
@@ -25,21 +24,12 @@ struct Known {
 class Sentinel {
  public:
   // `likeness` must outlive it.
-  Sentinel(const Likeness& likeness, bool is_named, std::uint64_t seed)
-      : likeness_(likeness), random_(seed), is_believed_(is_named) {}
+  Sentinel(const Likeness& likeness, std::uint64_t seed) : likeness_(likeness), random_(seed) {}
 
-  // The known rows that every batch needs.
-  [[nodiscard]] int rows() const {
-    return is_believed_ && passed_ == kFirstBatches ? 0 : two_known_for_ > 0 ? 2 : 1;
-  }
-  // Those that are worth telling relays of, which sort servers anew when their rows change.
-  [[nodiscard]] int lasting_rows() const { return is_believed_ ? 0 : rows(); }
-  // The next batch should have one.
-  [[nodiscard]] bool is_due() const { return rows() > 0 || unwatched_ >= kMostUnwatched; }
-  // The load was gone. If it returns under the same name, that name may not be its own.
-  void watch_again() { passed_ = 0; }
-  // Rows seem to have been mixed up under this name, so it vouches for nothing.
-  void disbelieve() { is_believed_ = false; }
+  // The known rows that the next batch needs.
+  [[nodiscard]] int rows() const { return two_known_for_ > 0 ? 2 : 1; }
+  // They are chosen from these.
+  [[nodiscard]] const ExampleRows& known() const { return known_; }
 
   // These have just passed a qualification.
   void renew(ExampleRows known) { known_ = std::move(known); }
@@ -50,7 +40,7 @@ class Sentinel {
   [[nodiscard]] std::size_t first_of(std::span<const ModelRow> rows) const;
   Known known_for(std::span<const ModelRow> rows);
   // Takes `all` the answers of a batch whose `known` rows were not wrong. False if those showed
-  // nothing, or the batch needed some and had none.
+  // nothing.
   bool passes(const Known& known, std::span<const Answer> all);
 
   // Each robot's last answer.
@@ -61,9 +51,6 @@ class Sentinel {
                                                 std::span<const Answer> got) const;
 
  private:
-  // A model that mixes up one batch in five passes so many less than once in a thousand loads.
-  static constexpr int kFirstBatches = 32;
-  static constexpr int kMostUnwatched = 15;
   static constexpr int kTwoKnownCalls = 16;
 
   ExamplePtr unlike(std::span<const Answer* const> answers, const wire::Observation& first,
@@ -71,9 +58,6 @@ class Sentinel {
 
   const Likeness& likeness_;
   Random random_;
-  bool is_believed_;
-  int passed_ = 0;
-  int unwatched_ = 0;  // Batches in a row.
   int calls_since_alike_ = kTwoKnownCalls;
   int two_known_for_ = 0;  // So many more calls.
   ExampleRows known_;
