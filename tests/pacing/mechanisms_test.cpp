@@ -188,13 +188,13 @@ TEST(Batches, GrowAndWaitToFillWhileSlotsAreShort) {
   EXPECT_GT(report.metres, 300);
 }
 
-TEST(Batches, AreAskedForThoughALoadsFirstOnesHaveAKnownRow) {
+TEST(Batches, ThatTheKnownRowMakesTooDearCostNoMetres) {
   const Report report = audited(R"(
     duration_s = 30
     relays.count = 1
     robots = [{count = 50, frame_kb = 1, camera_ms = 35, sync_ms = 10}]
     servers = [{count = 6, median_ms = 150, tail_share = 0, batch = 4, batch_cost = 0.26}])");
-  EXPECT_GT(report.metres, 315);  // Single calls drive 282 m, and pairs 360.
+  EXPECT_GT(report.metres, 275);  // Single calls drive 282 m.
 }
 
 TEST(Batches, StaySmallEnoughToBeInTime) {
