@@ -4,7 +4,7 @@
 namespace leash::sim {
 namespace {
 
-// Four of these servers carry about 45 robots smoothly.
+// Four of these servers carry about 36 robots smoothly.
 audit::Report ride_of(int robots, std::string_view ride) {
   return Simulated(fmt::format(R"(
     warmup_s = 20
@@ -18,8 +18,8 @@ audit::Report ride_of(int robots, std::string_view ride) {
 }
 
 TEST(Ride, IsSmoothOnAPoolThatIsALittleShortUnlessTheOperatorWantsMetres) {
-  const audit::Report usual = ride_of(50, "auto");
-  const audit::Report furthest = ride_of(50, "furthest");
+  const audit::Report usual = ride_of(40, "auto");
+  const audit::Report furthest = ride_of(40, "furthest");
   EXPECT_LT(usual.jolts_per_m, 0.7 * furthest.jolts_per_m);
   EXPECT_GT(usual.metres, 0.8 * furthest.metres);
   EXPECT_LT(usual.wait_max_s, 15);
