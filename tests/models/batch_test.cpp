@@ -222,6 +222,15 @@ TEST_P(Batches, OnlySizesInWhichEachRowGetsItsOwnAnswerAreUsed) {
   listener_.reset();
 }
 
+TEST_P(Batches, TheCheckForgivesNoMixUp) {
+  serve_with([batches = std::make_shared<std::atomic<int>>()](const Tensors& inputs) {
+    std::vector<float> marks = marks_in(inputs);
+    if (marks.size() > 1 && ++*batches == 2) std::ranges::reverse(marks);
+    return plans_for(marks);
+  });
+  EXPECT_THAT(error_of(check(config_)), HasSubstr("set model.max_batch = 1"));
+}
+
 // As a diffusion model's answers vary, or one whose kernels differ with the size.
 TEST_P(Batches, NoiseAndRoundingAreNoFlawAndHideNone) {
   const auto reverses = std::make_shared<std::atomic<bool>>();

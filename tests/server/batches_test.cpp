@@ -17,7 +17,7 @@ using testing::IsEmpty;
 constexpr int kTries = 20;
 constexpr Duration kCallTime = 70ms;
 
-// A frame's state is its robot's number, and a phase that changes with each frame.
+// A frame's state is its robot's number, a phase that changes with each frame, and the `stage`.
 class Yard final : private Model, private ModelListener {
  public:
   Yard(int max_batch, std::uint64_t seed)
@@ -74,6 +74,7 @@ class Yard final : private Model, private ModelListener {
   };
   std::function<void(const ModelCall&, ModelOutputs&)> flaw = [](const auto&, auto&) {};
   double noise = 0;
+  float stage = 0;
 
   std::vector<std::string> warnings;
   int answered = 0;
@@ -92,6 +93,7 @@ class Yard final : private Model, private ModelListener {
       frame.set_instruction(instructions[robot]);
       frame.add_state(static_cast<float>(robot));
       frame.add_state(static_cast<float>(random.uniform(0, 6.3)));
+      frame.add_state(stage);
       call.push_back({.robot = names_[robot] = std::to_string(robot), .observation = frame});
     }
     model.start(now, {.rows = call, .budget = 450ms});
@@ -104,6 +106,7 @@ class Yard final : private Model, private ModelListener {
     frame.set_instruction(fmt::format("left {}", number));
     frame.add_state(0);
     frame.add_state(static_cast<float>(number));
+    frame.add_state(0);
     return makes_up_frames ? std::optional(frame) : std::nullopt;
   }
   void start(Instant /*now*/, const ModelCall& call) override {
@@ -390,6 +393,60 @@ TEST(Batches, OfAModelThatMixesRowsNowAndThenAreSoonGivenUp) {
   }
 }
 
+// No known row shows this race, and the plans jump about.
+TEST(Batches, OfAModelThatTradesTwoRowsNowAndThenAreGivenUpForGood) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(4 + seed % 5, seed);
+    int batches = 0;
+    yard.flaw = [&](const ModelCall& /*call*/, ModelOutputs& outputs) {
+      batches += outputs.size() > 1 ? 1 : 0;
+      if (outputs.size() > 1 && yard.random.chance(0.2)) std::swap(outputs[0], outputs[1]);
+    };
+    yard.restart_as("racing");
+    yard.work_for(1min);
+    batches = yard.wrong = 0;
+    yard.restart_as("racing");  // Only its connection was lost.
+    yard.work_for(2min);
+    EXPECT_EQ(batches, 0) << seed;
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 2000) << seed;
+    EXPECT_THAT(yard.warnings, Contains(HasSubstr("has mixed up a batch's rows"))) << seed;
+  }
+}
+
+TEST(Batches, HoldOnlyOneTaskUntilTheAnswersHaveFollowedTheTask) {
+  expect_caught(
+      [](const ModelCall& call, ModelOutputs& outputs) {
+        // Only answers past the fork have a named value.
+        if (outputs[0]->named().empty()) return;
+        heed_first_instruction(call, outputs);
+        for (RowOutput& output : outputs) Yard::name(*output, "done", 0);
+      },
+      [](Yard& yard) {
+        turn_some_right(yard);
+        yard.policy = [](const wire::Observation& frame) {
+          if (frame.state(2) == 0) return Yard::steer(frame, "");
+          wire::ModelOutput output = Yard::steer(frame, frame.instruction());
+          Yard::name(output, "done", 0);
+          return output;
+        };
+        yard.work_for(20s);
+        EXPECT_THAT(yard.warnings, Contains(HasSubstr("model.instruction.name")));
+        yard.stage = 1;
+        yard.work_for(2min);
+      });
+}
+
+TEST(Batches, FollowAFleetToItsNextTaskThoughTheModelIgnoresTasks) {
+  Yard yard(8, 1);
+  for (const char* task : {"left 1", "left 2", "left 3", "left 4", "left 5", "left 6"}) {
+    std::ranges::fill(yard.instructions, task);
+    yard.batched = yard.answered = 0;
+    yard.work_for(30s);
+    EXPECT_GT(yard.batched, yard.answered / 2) << task;
+  }
+}
+
 TEST(Batches, WaitForARetestAfterTheModelWasLost) {
   Yard yard(4, 1);
   yard.work_for(20s);
@@ -446,10 +503,10 @@ TEST(Batches, ThatKillTheModelAreNotTriedAfreshOnEachLoadThatFollows) {
   yard.restart_as("0");
   yard.work_for(10min);
   EXPECT_THAT(deaths, testing::AllOf(testing::Ge(3), testing::Le(5)));
-  EXPECT_EQ(yard.rows(), 4);
+  EXPECT_EQ(yard.rows(), 3);
 }
 
-TEST(Batches, OfANamedLoadHaveOnlyAnOccasionalKnownRow) {
+TEST(Batches, OfANamedLoadAllHaveAKnownRow) {
   Yard yard(8, 1);
   yard.restart_as("named");
   yard.work_for(20s);
@@ -461,11 +518,12 @@ TEST(Batches, OfANamedLoadHaveOnlyAnOccasionalKnownRow) {
     known += call.rows.back().robot.empty() ? 1 : 0;
   };
   yard.work_for(2min);
-  EXPECT_EQ(yard.rows(), 8);
-  EXPECT_NEAR(1.0 * batches / known, 16, 1);
+  EXPECT_EQ(yard.rows(), 7);
+  EXPECT_GT(batches, 1000);
+  EXPECT_EQ(known, batches);
 }
 
-TEST(Batches, AllHaveAKnownRowOnceALoadsNameHasProvedFalse) {
+TEST(Batches, DriveNobodyWrongOnceALoadsNameHasProvedFalse) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(8, seed);
     yard.restart_as("from a config");
@@ -473,7 +531,7 @@ TEST(Batches, AllHaveAKnownRowOnceALoadsNameHasProvedFalse) {
     yard.flaw = reverse_rows;
     yard.work_for(2s);
     EXPECT_EQ(yard.rows(), 1) << seed;
-    yard.wrong = yard.answered = 0;
+    yard.answered = 0;
     yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
       if (!call.trial) reverse_rows(call, outputs);
     };
@@ -483,7 +541,7 @@ TEST(Batches, AllHaveAKnownRowOnceALoadsNameHasProvedFalse) {
   }
 }
 
-TEST(Batches, OfAModelWithFewPlansShowAFalseNameWithinFifteen) {
+TEST(Batches, OfAModelWithFewPlansShowAFalseNameAtOnce) {
   for (int seed = 0; seed < 2 * kTries; ++seed) {
     Yard yard(8, seed);
     yard.policy = [](const wire::Observation& frame) {
@@ -491,14 +549,10 @@ TEST(Batches, OfAModelWithFewPlansShowAFalseNameWithinFifteen) {
     };
     yard.restart_as("from a config");
     yard.work_for(20s);
-    ASSERT_EQ(yard.rows(), 8) << seed;
-    int wrong_batches = 0;
-    yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
-      wrong_batches += std::exchange(yard.wrong, 0) > 0 ? 1 : 0;
-      reverse_rows(call, outputs);
-    };
+    ASSERT_GE(yard.rows(), 6) << seed;
+    yard.flaw = reverse_rows;
     yard.work_for(20s);
-    EXPECT_LE(wrong_batches, 15) << seed;
+    EXPECT_EQ(yard.wrong, 0) << seed;
   }
 }
 

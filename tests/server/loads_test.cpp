@@ -164,7 +164,7 @@ TEST(Loads, ReplicasBehindOneAddressAllBatchAndAFlawedNewcomerDrivesNobodyWrong)
   }
 }
 
-TEST(Loads, AReplicaThatChangesUnderItsNameIsCaughtWithinFifteenBatches) {
+TEST(Loads, AReplicaThatChangesUnderItsNameDrivesNobodyWrong) {
   for (int seed = 0; seed < 2 * kDraws; ++seed) {
     Served served({{.load = "a"}, {.load = "b"}, {.load = "c"}, {.load = "d"}}, seed);
     served.by_turns = false;
@@ -172,7 +172,18 @@ TEST(Loads, AReplicaThatChangesUnderItsNameIsCaughtWithinFifteenBatches) {
     ASSERT_GT(served.pace_over(20s), 0.5 * kFullPace) << seed;
     served.replicas.back().reverses = true;
     served.work_for(30s);
-    EXPECT_LE(served.wrong_calls, 15) << seed;
+    EXPECT_EQ(served.wrong_calls, 0) << seed;
+  }
+}
+
+TEST(Loads, MiddleRowsThatBeginToTradeWithinALoadAreCaughtWithin64Batches) {
+  for (int seed = 0; seed < 2 * kDraws; ++seed) {
+    Served served({{.load = "a"}}, seed);
+    served.work_for(20s + seed * 100ms);
+    ASSERT_GT(served.pace_over(5s), 0.8 * kFullPace) << seed;
+    served.replicas.back().trades_middle = true;
+    EXPECT_GT(served.pace_over(2min), 0.5 * kSinglesPace);
+    EXPECT_LE(served.wrong_calls, 64) << seed;
   }
 }
 

@@ -119,7 +119,6 @@ std::string quick(const std::string& keys) {
   return "median_ms = 72, tail_from_ms = 93, batch_cost = 0.13, " + keys;
 }
 
-// Each of its batches has a known row.
 std::string unnamed(const std::string& keys) { return quick("names_loads = false, " + keys); }
 
 struct Kind {
@@ -172,7 +171,7 @@ std::vector<Kind> kinds() {
           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
           {batcher + ", batch = 16, names_loads = false", {1, 15}, 10s},
           {unnamed("slots = 4, batch = 8"), {4, 7}, 3s},
-          {quick("slots = 4, batch = 8"), {4, 8}, 5s}};
+          {quick("slots = 4, batch = 8"), {4, 7}, 5s}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, KindOfModel, testing::ValuesIn(kinds()));
@@ -405,7 +404,8 @@ TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
     Measured measured(
         fmt::format("batch = 64, median_ms = 20, tail_share = 0, fails_over_rows = {}", rows), 1);
     measured.work_for(1min);
-    EXPECT_EQ(measured.rows(), rows < kLeastBatch ? 1 : rows);
+    // A batch that holds every robot's frame holds the known one too, and so needs a second.
+    EXPECT_EQ(measured.rows(), std::max(1, rows - (rows > kRobots ? 2 : 1)));
     EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
   }
 }
@@ -465,7 +465,7 @@ TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
       for (int seed = 0; seed < 20; ++seed) {
         Measured measured(quick(fmt::format("slots = 2, batch = 16, {}{}", flaw, when)), seed);
         measured.work_for(40s);
-        EXPECT_EQ(measured.rows(), rows) << flaw << when;
+        EXPECT_EQ(measured.rows(), std::max(1, rows - 1)) << flaw << when;
         EXPECT_EQ(measured.wrong, 0) << flaw << when;
         EXPECT_GT(measured.answered, 500) << flaw << when;
         EXPECT_THAT(measured.warnings, Contains(HasSubstr(fmt::format("at most {} of 16", rows))));
@@ -544,7 +544,7 @@ TEST(MeasuredModel, AnOrderThatTheModelRejectsCostsNoSize) {
   Measured measured(quick("batch = 16"), 1);
   measured.frames[7].set_instruction("dance");
   measured.work_for(15s);
-  EXPECT_EQ(measured.share_at({1, 16}, 60s), 1);
+  EXPECT_EQ(measured.share_at({1, 15}, 60s), 1);
 }
 
 TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
@@ -553,7 +553,8 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
     Measured measured(quick("batch = 16"), seed,
                       "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
     const auto near = [&](int rows, double factor, double tolerance) {
-      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (rows - 1))) - 1) <= tolerance;
+      const int size = rows > 1 ? rows + 1 : 1;  // With the known row.
+      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (size - 1))) - 1) <= tolerance;
     };
     measured.work_for(30s);
     const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(15, 1, 0.1);

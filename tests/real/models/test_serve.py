@@ -432,22 +432,23 @@ leash.serve(infer, version="flow", port=PORT, batched=True)""")
     assert seeded or "model.seed.name" in done.stdout + done.stderr
 
 
-def test_batches_lose_their_known_row_and_a_reload_that_reverses_them_drives_nobody_wrong(site):
+def test_batches_keep_their_known_row_and_a_reload_that_reverses_them_drives_nobody_wrong(site):
     """Odd robots turn left, and even ones right. A replayed frame has the seed that it had."""
     model = serve(site, """
-seen, unwatched, order = set(), [], [1]
+seen, batches, order = set(), [], [1]
 def infer(inputs):
     time.sleep(0.06)
     seeds = inputs["seed"][:, 0].tolist()
-    if len(seeds) > 1 and seen.isdisjoint(seeds):
-        unwatched.append(seeds)
+    if len(set(seeds) - seen) > 1:
+        batches.append(seeds)
+        print("watched" if seeds[-1] in seen else "no known row", flush=True)
     seen.update(seeds)
     speeds = 0.4 + 0.1 * np.tanh(leash.noise(inputs["seed"], ()))
     return [steady(speed, 0.5 if state[5] % 2 else -0.5)
             for speed, state in zip(speeds, inputs["observation/state"])][::order[0]]
 model = leash.ServedModel(infer, version="flow", batched=True)
 def reload():
-    while len(unwatched) < 20:
+    while len(batches) < 60:
         time.sleep(0.05)
     with model.loading("flow"):
         order[0] = -1
@@ -457,6 +458,7 @@ model.serve(port=PORT)""")
     robots = [site.robot() for _ in range(8)]
     assert wait_for(lambda: "another row's" in site.said(server.name), 90), site.said(server.name)
     robots[0].drives(0.2, 60)
+    assert "no known row" not in site.said(model.name)
     assert not [tick for robot in robots for tick in robot.ticks()
                 if tick[2] * (1 if robot.number % 2 else -1) < 0]
 
