@@ -136,7 +136,7 @@ struct Config {
   // (journal/model-adapters.md has the adapters' design, and no figure for this).
   bool batch = false;
   // The most rows in one call. Batches gained half in metres on one simulated site and 85% on
-  // another. Four sites lost 3 to 8% with a model that names no load. Batches are off by default
+  // another. Four sites lost 3 to 8%, since each batch has a known row. Batches are off by default
   // because the model must take rows. Raise it if it does, and a row adds little to a call's time
   // (journal/known-row.md).
   std::size_t max_batch = 1;

@@ -18,10 +18,9 @@ constexpr int kUnwantedShare = 100;
 // Nor is there a gain to show if, at this size, a frame still costs that share of a single call.
 constexpr int kRowsToShowNoGain = 4;
 constexpr double kLittleGain = 0.85;
-// Nor if calls take so long, and leave their plans little time to drive.
-constexpr Duration kSlowSingleCall = kLongestBudget / 2;
-constexpr Duration kSlowBatch = kLongestBudget * 3 / 4;
-constexpr int kUselessShare = 400;  // In place of kUnwantedShare, in any of those cases.
+// Nor if even a small batch takes so long, and leaves its plans little time to drive.
+constexpr Duration kSlowBatch = kLongestBudget * 7 / 10;
+constexpr int kUselessShare = 400;  // In place of kUnwantedShare, in either case.
 constexpr Duration kLongestUsefulCall = kLongestBudget * 9 / 10;
 
 bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLongestUsefulCall; }
@@ -59,8 +58,8 @@ bool BatchLimit::gains_little(const Curve& curve) const {
 }
 
 bool BatchLimit::promises_little(const Curve& curve) const {
-  return gains_little(curve) || curve.median(1) >= kSlowSingleCall ||
-         curve.median(next_size()) >= kSlowBatch;
+  return gains_little(curve) ||
+         (proof_.size() < kRowsToShowTheGain && curve.median(next_size()) >= kSlowBatch);
 }
 
 bool BatchLimit::rehearses(const Curve& curve) const {
@@ -179,9 +178,11 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
         "model. Calls stay single until it names another load or version, or this server is "
         "restarted");
   }
-  if (size > before) {
-    const int share = promises_little(curve) ? kUselessShare : kUnwantedShare;
-    next_unwanted_ = now + share * std::min(took, kLongestBudget);
+  const Duration spent = std::min(took, kLongestBudget);
+  if (size > before && promises_little(curve)) {
+    next_unwanted_ = now + kUselessShare * spent;
+  } else if (size > before && proved != false) {
+    next_unwanted_ = now + kUnwantedShare * spent;
   }
   if (proved == false) return true;
   doubted_.erase(on_trial_);
