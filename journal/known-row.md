@@ -1,6 +1,6 @@
 # A known row in every batch
 
-Area: batches. Status: current, for models that name no load. See [named-loads.md](named-loads.md) for the rest.
+Area: batches. Status: current.
 
 A model can change under the same version, on the same connections, between any two calls. No schedule of trials can
 keep its mixed rows from robots. Only the batch itself can show that it is in order.

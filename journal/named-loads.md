@@ -1,6 +1,6 @@
 # Batches of a model that names its loads
 
-Area: batches. Status: current.
+Area: batches. Status: replaced by [checked-batches.md](checked-batches.md).
 
 [The known row](known-row.md) catches a reload that nobody announces. It cost a sixth of the metres of `scenarios/batching.toml`: its own
 9 ms, and the larger batches that relays chose to spread them over. A reply now [names its load](model-identity.md), and a batch that another

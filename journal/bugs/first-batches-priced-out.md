@@ -15,4 +15,4 @@ were better, so the 32 never came.
 against 0.213 with single calls. A size's worth now allows for the chance that no other frame comes while the robot can wait. That fleet drives 0.205, and sites 69, 94 and 65 drive 1,979 m, 471 and 385.
 The length of that wait is fitted. With half a frame's period, sites 94 and 65 went back to single calls. With one period whatever the stride, so did the search's seed 28, at a cost of 6%.
 
-**Test.** `Batches.AreAskedForThoughALoadsFirstOnesHaveAKnownRow`.
+**Test.** None is left: [every batch has that row again](../checked-batches.md), and such a model makes single calls.

@@ -17,4 +17,4 @@ of replicas the same ones got every single call, and stayed due for good. That c
 
 **Cost.** None on `scenarios/batching.toml`, or by turns. Called at random, 2, 4 and 8 replicas answer 1%, 2% and 10% fewer rows.
 
-**Tests.** `Batches.OfAModelWithFewPlansShowAFalseNameWithinFifteen` and `Loads.AReplicaThatChangesUnderItsNameIsCaughtWithinFifteenBatches`.
+**Tests.** `Batches.OfAModelWithFewPlansShowAFalseNameAtOnce` and `Loads.AReplicaThatChangesUnderItsNameDrivesNobodyWrong`.
