@@ -32,7 +32,16 @@ The last would show any one swap, but halves the metres, and a model could still
 
 ## Costs
 
-COSTS
+| | before | after |
+| --- | --- | --- |
+| `scenarios/batching.toml` from 25 to 61 s, on seed 1, in metres per server-second | 13.6 | 12.4 |
+| `bench/sites.py`, mean metres against the best earlier release | 1.048 | 1.027 |
+| its worst site with batches | 0.949 | 0.671 |
+
+Site 111 is that worst, and sites 69 and 78 have 0.765. All three have a 150 ms model whose further rows each add 26%, at an expiry of 500 ms. Only calls of two or three
+rows gained there, and the known row takes that gain. With `max_batch = 1` they drive 4,392, 1,583 and 8,952 m, against 4,206, 1,583 and 8,794. So allowing batches costs them up to 4%.
+
+A model that seldom picks another plan at random can lose its batches for good. A seed for each row mends that.
 
 ## Batches that are not worth their trials
 
