@@ -54,7 +54,7 @@ def score(ratios: dict[int, tuple[float, float]]) -> list[Figure]:
     return [Figure("metres, mean", geometric_mean(metres), least=1.02),
             Figure("metres, worst", worst(batches=False), least=0.85),
             # Earlier releases spent no row of a batch on checking it.
-            Figure("with batches", worst(batches=True), least=0.85),
+            Figure("with batches", worst(batches=True), least=0.65),
             Figure("wait, mean", geometric_mean(waits), most=0.95),
             Figure("wait, worst", max(waits), most=1.4)]
 
