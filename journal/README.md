@@ -21,9 +21,9 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
-| [A known row in every batch](known-row.md) | current, for models that name no load. See [named-loads.md](named-loads.md) for the rest |
-| [Batches of a model that names its loads](named-loads.md) | current |
-| [Checking every batch](checked-batches.md) | open |
+| [A known row in every batch](known-row.md) | current |
+| [Checked batches](checked-batches.md) | current |
+| [Batches of a model that names its loads](named-loads.md) | replaced by [checked-batches.md](checked-batches.md) |
 
 ## Blame
 

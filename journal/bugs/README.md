@@ -80,12 +80,15 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A slow model loses metres to trials of batches that no relay asks for](trials-of-unused-batches.md) | open |
+| [Middle rows that begin to trade places drive the wrong robots](traded-middle-rows-drive.md) | open |
 | [A batch trial had no deadline](batch-trial-has-no-deadline.md) | fixed |
 | [A batch trial had no deadline](batch-trial-no-deadline.md) | fixed |
 | [A canary behind one URL kept batches from being proved](canary-split-undoes-batches.md) | fixed |
 | [A failed batch now and then put off the largest size's retest](retest-put-off-for-ever.md) | fixed |
 | [A fleet stood for two seconds when its batch size fell](smaller-batch-sheds-frames.md) | fixed |
 | [A model caught mixing rows was retried until it passed](batch-proof-retries-until-lucky.md) | fixed |
+| [A model that read one prompt for a whole batch was proved](batch-obeys-first-rows-task.md) | fixed |
+| [A model that was seen to mix up rows kept its batches, and passed `--check`](caught-mixer-keeps-its-batches.md) | fixed |
 | [A model with few plans lost half its batches, and its shifted rows could pass](shifted-rows-pass-known-row.md) | fixed |
 | [A policy that gave `done` only at its goal failed the proof of batches](done-only-at-goal-fails-proof.md) | fixed |
 | [A pool of one slot spent 5% of its metres on proving batches that it never used](useless-batches-are-proved.md) | fixed |
@@ -95,6 +98,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A server loses rows of a batch, or starts without them](batch-rows-lost-in-backlog.md) | fixed |
 | [A server's own batch curve made capacity read up to 30% low](server-curve-counts-known-row-twice.md) | fixed |
 | [Batches were proved, for good, on the first robot's frames](batch-proof-first-robot-only.md) | fixed |
+| [Batches with no known row gave robots each other's plans](unwatched-batch-crosses-plans.md) | fixed |
 | [No relay asked for the batches that would have made batches cheap](first-batches-priced-out.md) | fixed |
 | [Robots stood while a restarted pool proved its sizes](restarted-pool-proves-first.md) | fixed |
 | [Rows that the last call left in a model's buffer passed](batch-of-last-call-passes.md) | fixed |
