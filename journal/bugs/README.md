@@ -312,6 +312,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A boot that was lost with its disk passed for no record](time-between-disks-is-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [A brake that did not reach rest had no cause](brief-brake-unnamed.md) | fixed |
 | [A clip could lack the very incident that it was kept for](clips-lose-the-incident.md) | fixed |
+| [A clip that an exit cut short was listed as whole](clip-cut-by-exit-listed-as-whole.md) | fixed |
 | [A clip's write that never returns blocks the robot's exit](stuck-clip-blocks-exit.md) | fixed |
 | [A clock that had been ahead hid a lost boot](clock-ahead-hides-lost-boot.md) | fixed |
 | [A clock that was ahead in a disk's last boot hid the time between two disks](fast-clock-hides-disk-gap.md) | fixed |
@@ -322,8 +323,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A crash lost a standing robot's last holds and instructions](crash-loses-standing-orders.md) | fixed |
 | [A finished route's stop was blamed on the next order](route-end-blamed.md) | fixed |
 | [A folder restored from the archive listed no candidates](restored-from-archive-drops-candidates.md) | fixed |
+| [A folder with no segment left passed the audit, and blocked exports](audit-passes-robot-that-lost-all.md) | fixed |
 | [A forked worker kept the log's lock](forked-child-keeps-log-lock.md) | fixed |
 | [A hold that was sent during a pause was lost behind images](hold-lost-behind-images.md) | fixed |
+| [A lack of permission was called damage](unreadable-log-called-damaged.md) | fixed |
 | [A large clip deleted its own incident](large-clip-deletes-its-own-incident.md) | fixed |
 | [A log in memory passed for durable](log-in-memory-passes-for-durable.md) | fixed |
 | [A log that was copied into a new archive folder read as damaged](hand-copied-log-reads-damaged.md) | fixed |
@@ -331,6 +334,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A long disk outage erased its own cause](outage-erases-its-cause.md) | fixed |
 | [A long pause in a clean exit dropped the rest of the log](long-freeze-in-exit-loses-log-end.md) | fixed |
 | [A long task's goal image dropped out of the ring](goal-image-leaves-ring.md) | fixed |
+| [A mark with no clip was not listed](mark-without-clip-not-listed.md) | fixed |
 | [A new robot's cut call made the check of an archive fail](empty-archive-folder-fails-verify.md) | fixed |
 | [A parked robot's log missed a clock step for a minute](parked-clock-step-missed.md) | fixed |
 | [A printed time named the tick before it](printed-time-is-tick-before.md) | fixed |
@@ -345,6 +349,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot or an archive wrote on under a bare mount point](unmounted-card-logs-to-memory.md) | fixed |
 | [A robot stood for minutes after a spell of slow syncs](slow-disk-spell-outlasts.md) | fixed |
 | [A robot with short boots never noticed damage in its archive](restarts-never-check-the-archive.md) | fixed |
+| [A robot's copy and its archive exported as two robots](copy-and-archive-make-two-robots.md) | fixed |
 | [A running robot did not resend what its archive had lost](archive-loss-not-resent.md) | fixed |
 | [A second incident pushed out the first](stop-after-mark-pushes-out-the-mark.md) | fixed |
 | [A shorter second copy hid records](shorter-copy-hides-records.md) | fixed |
@@ -358,7 +363,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An archive that died before listing a segment said that the robot was killed there](unlisted-segment-ends-log.md) | fixed |
 | [An archive's open copy was trusted further than it went](open-copy-trusted-too-far.md) | fixed |
 | [An exit tried the archive only once](exit-tries-archive-once.md) | fixed |
+| [An export dropped a robot that had only clips](export-drops-named-robot-in-silence.md) | fixed |
 | [An export of a whole archive stopped with no word](archive-export-ends-silently.md) | fixed |
+| [An old copy beside a pruned log broke P5](audit-of-old-copy-finds-false-loss.md) | fixed |
 | [An unwritable log folder did not make the constructor throw](unwritable-folder-does-not-throw.md) | fixed |
 | [Any folder with a manifest lost its last candidates](retired-robot-loses-last-ticks.md) | fixed |
 | [At Python's exit, one robot drove on while another waited for its archive](robot-drives-on-while-another-closes.md) | fixed |
@@ -367,6 +374,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Damage to a boot's last segment passed for a power cut](last-segment-damage-hidden.md) | fixed |
 | [Damage to the newest boot's end read as a power cut](newest-boot-end-lost.md) | fixed |
 | [Every local user could read logs and images](logs-readable-by-all.md) | fixed |
+| [Exports and replays left out damaged frames in silence](exports-hide-damaged-images.md) | fixed |
 | [Just after a copy's end, `log at` said that a driving robot stood](copy-end-says-standing.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [Logs of 0.3.0 gained candidates that it could never have sent](old-logs-gain-candidates.md) | fixed |
 | [Old clips kept a disk full after clips were turned off](clips-turned-off-keep-disk-full.md) | fixed |
@@ -374,6 +382,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [On a disk that was already full, the ring gave up nothing](full-disk-ring-keeps-all.md) | fixed |
 | [On a sound disk, a busy log dropped holds and speed limits](busy-log-drops-holds.md) | fixed |
 | [One bad sector hid the rest of its segment](bad-sector-hides-rest-of-segment.md) | fixed |
+| [One boot's wrong date hid every robot's clips](one-clock-ahead-hides-all-clips.md) | fixed |
 | [One dropped call kept a robot from refilling its archive](lost-reply-leaves-archive-unfilled.md) | fixed |
 | [One failed read made the archive drop a sound manifest](one-read-error-forgets-manifest.md) | fixed |
 | [One reason to stand hid the others](halt-hides-later-stop.md) | fixed |
@@ -383,6 +392,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Pruning an archive after a restore and a swap read as damage](pruned-after-restore-reads-damaged.md) | fixed |
 | [Read errors after a power cut made a whole archive read as damaged](read-error-at-boot-damages-archive.md) | fixed |
 | [Readers ignored the good copy that the archive had confirmed](good-copy-ignored.md) | fixed |
+| [Readers passed a time whose track and marks were dropped](outage-drops-track-in-silence.md) | fixed |
+| [Readers passed over a linked site, and refused a packaged archive](verify-passes-over-linked-site.md) | fixed |
 | [Retention deleted past a segment that it had to keep](rekeyed-retention-makes-gap.md) | fixed |
 | [Swapped boards still misled readers of an archive](spare-board-prune-false-damage.md) | fixed |
 | [The archive confirmed files that it had never synced](confirms-unsynced-copy.md) | fixed |
@@ -396,6 +407,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Two clock steps in one segment hid the drive between them](clock-steps-hide-drive.md) | fixed |
 | [With no battery clock, a reboot struck real commands from the log](no-rtc-drops-candidates.md) | fixed |
 | [With no battery clock, disks read out of order](unset-clock-misorders-disks.md) | fixed |
+| [`--stops` left out a stop within its window](stop-left-out-of-its-window.md) | fixed |
 | [`--to` alone passed a deleted time as sound](to-alone-passes-deleted.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [`log at` blamed a relay that failed only after the stop](later-fault-blamed-for-stop.md) | fixed |
 | [`log at` blamed a stop on a fault that began just after it](later-fault-blamed.md) | fixed |

@@ -14,7 +14,7 @@
 #include "log/inspect/rosbag.h"
 #include "log/inspect/wall_time.h"
 #include "log/read/copy.h"
-#include "log/read/manifest.h"
+#include "log/read/joined.h"
 
 namespace leash::cli {
 namespace {
@@ -37,18 +37,7 @@ struct LogFlags {
   fs::path frames;
 };
 
-Exit exit_after(const log::Findings& findings) {
-  if (!findings.damage.empty()) return Exit::kBrokenPromise;
-  return findings.unknown.empty() ? Exit::kWell : Exit::kNotKnown;
-}
-
-// What is not known counts for less than what is lost.
-Exit worse(Exit one, Exit other) {
-  const auto rank = [](Exit exit) {
-    return std::pair(exit != Exit::kWell && exit != Exit::kNotKnown, exit);
-  };
-  return std::ranges::max(one, other, {}, rank);
-}
+Exit exit_after(const log::Findings& findings) { return Outcome().add(findings).exit(); }
 
 Result<> save(const fs::path& path, const std::string& bytes) {
   std::ofstream file = TRY(create_output(path));
@@ -57,7 +46,8 @@ Result<> save(const fs::path& path, const std::string& bytes) {
 
 // A window with no end asks only for what there is, so this changes no exit status.
 Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) {
-  if (TRY(log::list_segments(disk)).empty()) out << "Note: no records are here yet, only clips\n";
+  if (TRY(log::list_segments(disk)).empty() && !log::find_total_loss(disk))
+    out << "Note: no records are here yet, only clips\n";
   if (window.to != WallTime::max()) return {};
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
   if (!boots.empty() && boots.back().segments.back().sequel == log::Sequel::kElsewhere) {
@@ -67,61 +57,48 @@ Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) 
   return {};
 }
 
-Result<Exit> show(io::Disk& disk, const LogFlags& arguments) {
-  const log::Window window = TRY(read_window({&arguments.folder, 1}, arguments.from, arguments.to));
+Result<Exit> show(const log::OpenLog& one, const LogFlags& arguments) {
+  io::Disk& disk = *one.disk;
+  const log::Window window = TRY(read_window({&one, 1}, arguments.from, arguments.to));
   const log::Findings findings = TRY(log::show(disk, window, std::cout));
   return tell_what_lacks(disk, window, std::cout).map([&] { return exit_after(findings); });
 }
 
-Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
+Result<Exit> follow(const log::OpenLog& one, const LogFlags& /*arguments*/) {
   const auto wait = [] {
     std::this_thread::sleep_for(200ms);
     return true;
   };
-  return log::follow(disk, wait, std::cout).map(exit_after);
-}
-
-// An archive's folder that lists segments, and has none.
-bool has_lost_all(const fs::path& folder) {
-  const auto disk = io::open_disk(folder);
-  return disk && (*disk)->size_of(log::kManifestName).value_or(std::nullopt) &&
-         log::list_segments(**disk).map(&std::vector<log::Segment>::empty).value_or(false);
+  return log::follow(*one.disk, wait, std::cout).map(exit_after);
 }
 
 Result<Exit> verify(const LogFlags& arguments) {
-  Exit worst = Exit::kWell;
-  // Nothing is passed over unless something is read.
-  const bool names_logs = !std::ranges::all_of(arguments.folders, is_passed_over);
-  for (const fs::path& folder : arguments.folders) {
-    if (names_logs && is_beside_logs(folder)) {
-      std::cout << folder.string() << " is no log, and was passed over\n";
-      continue;
-    }
-    if (awaits_first_segment(folder)) {
-      if (!names_logs) return fail("{} has no records, so nothing was verified", folder.string());
-      std::cout << folder.string() << " has no records yet, and was passed over\n";
-      continue;
-    }
-    if (has_lost_all(folder)) {
-      std::cout << folder.string()
-                << " has none of its segments left; if that was meant, delete the folder\n";
-      worst = worse(worst, Exit::kBrokenPromise);
-      continue;
-    }
-    const Result<log::Findings> findings =
-        open_log(folder).and_then([](const auto& disk) { return log::verify(*disk, std::cout); });
-    if (findings) {
-      std::cout << folder.string()
+  Outcome outcome;
+  const log::FoundLogs found = TRY(open_logs(arguments.folders, outcome));
+  for (const fs::path& path : found.others)
+    std::cout << path.string() << " is no log, and was passed over\n";
+  for (const fs::path& folder : found.empty)
+    std::cout << folder.string() << " has no records yet, and was passed over\n";
+  bool any_read = false;
+  for (const log::OpenLog& one : found.logs) {
+    const auto segments = log::list_segments(*one.disk);
+    const Result<log::Findings> findings = log::verify(*one.disk, std::cout);
+    if (!findings) {
+      outcome.add(findings.error());
+    } else if (findings->empty() && segments && segments->empty()) {
+      std::cout << name_of(one) << " has no records yet, only clips\n";
+    } else {
+      any_read = true;
+      outcome.add(*findings);
+      std::cout << name_of(one)
                 << (findings->empty()          ? " is intact\n"
                     : findings->damage.empty() ? " may lack records: that is NOT KNOWN\n"
                                                : " is DAMAGED or lacks records\n");
-    } else {
-      std::cerr << "leash: " << findings.error().message << '\n';
     }
-    worst = worse(worst, findings.map(exit_after).value_or(Exit::kBadInput));
   }
   TRY(flush(std::cout, "the output"));
-  return worst;
+  if (!any_read) return fail("no record was verified");
+  return outcome.exit();
 }
 
 Result<> save_image(io::Disk& disk, WallTime time, const std::vector<log::Moment>& moments,
@@ -129,9 +106,12 @@ Result<> save_image(io::Disk& disk, WallTime time, const std::vector<log::Moment
   if (moments.size() != 1) return fail("there is no single frame for that time");
   const log::Moment& moment = moments.front();
   if (!moment.plan) return fail("the log has no plan from before that time, so no image");
+  const log::ImageIndex images = TRY(log::ImageIndex::make(disk, time - 24h, time));
   const std::optional<log::Image> image =
-      TRY(log::ImageIndex::make(disk, time - 24h, time))
-          .find(BootId{moment.boot.id()}, FrameNumber{moment.plan->frame()});
+      images.find(BootId{moment.boot.id()}, FrameNumber{moment.plan->frame()});
+  if (!image && !images.damage().empty()) {
+    return fail("that frame is not here, and may have been lost to {}", images.damage().front());
+  }
   if (!image) {
     return fail(
         "that frame is not in the ring, which keeps the latest on the robot, and only some of "
@@ -151,7 +131,8 @@ Result<> save_image(io::Disk& disk, WallTime time, const std::vector<log::Moment
   return save_beside("goal", image->goal());
 }
 
-Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
+Result<Exit> at(const log::OpenLog& robot, const LogFlags& arguments) {
+  io::Disk& disk = *robot.disk;
   const WallTime now = io::system_clock().wall();
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
   const WallTime last_day = TRY(last_day_of(disk, boots));
@@ -168,16 +149,17 @@ Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
                       ? "The robot's clock showed that time more than once.\n"
                       : "More than one boot may have run when the clock showed that time.\n");
   }
-  Exit exit = moments.empty() ? worse(Exit::kNotKnown, exit_after(flaws)) : Exit::kWell;
+  Outcome outcome;
+  if (moments.empty()) outcome.add(Exit::kNotKnown).add(flaws);
   for (log::Moment& moment : moments) {
     if (!moment.confirmed) moment.flaws.add(std::exchange(flaws, {}));
     std::cout << log::explain(moment);
-    exit = worse(exit, exit_after(moment.flaws));
+    outcome.add(moment.flaws);
   }
   if (logged == 1)
     std::erase_if(moments, [](const auto& one) { return one.last_record.has_value(); });
   if (!arguments.image.empty()) TRY(save_image(disk, time, moments, arguments.image));
-  return exit;
+  return outcome.exit();
 }
 
 Result<> check_is_new(const fs::path& folder) {
@@ -185,45 +167,49 @@ Result<> check_is_new(const fs::path& folder) {
   return fail("{} is not empty; name a new folder", folder.string());
 }
 
-// Writes files from several logs, of which one is open at a time.
+// Writes files from several logs. One that cannot be read costs the others nothing.
 class Export {
  public:
   using Add =
       std::function<Result<log::Findings>(io::Disk&, log::Window, std::ostream&, bool first)>;
 
-  Export(std::vector<fs::path> folders, log::Window window)
-      : folders_(std::move(folders)), window_(window), findings_(folders_.size()) {}
+  explicit Export(const Selection& selection)
+      : robots_(selection.robots), window_(selection.window), findings_(robots_.size()) {}
 
   Result<> write(const fs::path& path, const Add& add, const std::function<void()>& finish = {}) {
     if (path.empty()) return {};
     std::ofstream file = TRY(create_output(path));
-    for (std::size_t i = 0; i < folders_.size(); ++i) {
-      const std::unique_ptr<io::Disk> disk = TRY(open_log(folders_[i]));
-      findings_[i].add(TRY(add(*disk, window_, file, i == 0)));
+    for (std::size_t i = 0; i < robots_.size(); ++i) {
+      const Result<log::Findings> more = add(*robots_[i].disk, window_, file, i == 0);
+      if (!more) findings_[i] = more;
+      if (findings_[i]) findings_[i]->add(*more);
     }
     if (finish) finish();
     return flush(file, path);
   }
 
-  [[nodiscard]] Result<Exit> tell_findings() const {
-    Exit worst = Exit::kWell;
-    for (std::size_t i = 0; i < folders_.size(); ++i) {
+  Result<> tell_findings(Outcome& outcome) const {
+    for (std::size_t i = 0; i < robots_.size(); ++i) {
+      if (!findings_[i]) {
+        outcome.add(Error{name_of(robots_[i]) + ": " + findings_[i].error().message});
+        continue;
+      }
       std::ostringstream words;
-      for (const std::string& what : findings_[i].damage) words << what << '\n';
-      for (const std::string& what : findings_[i].unknown) words << what << '\n';
-      const std::unique_ptr<io::Disk> disk = TRY(open_log(folders_[i]));
-      TRY(tell_what_lacks(*disk, window_, words));
-      if (folders_.size() > 1 && !words.str().empty()) std::cerr << folders_[i].string() << ":\n";
+      for (const std::string& what : findings_[i]->damage) words << what << '\n';
+      for (const std::string& what : findings_[i]->unknown) words << what << '\n';
+      TRY(tell_what_lacks(*robots_[i].disk, window_, words));
+      const bool of_several = robots_.size() > 1 || robots_[i].folders.size() > 1;
+      if (of_several && !words.str().empty()) std::cerr << name_of(robots_[i]) << ":\n";
       std::cerr << words.str();
-      worst = worse(worst, exit_after(findings_[i]));
+      outcome.add(*findings_[i]);
     }
-    return worst;
+    return {};
   }
 
  private:
-  std::vector<fs::path> folders_;
+  std::span<const log::OpenLog> robots_;
   log::Window window_;
-  std::vector<log::Findings> findings_;  // For each.
+  std::vector<Result<log::Findings>> findings_;  // For each.
 };
 
 Result<Exit> export_logs(const LogFlags& arguments) {
@@ -232,11 +218,13 @@ Result<Exit> export_logs(const LogFlags& arguments) {
     return fail(
         "give --csv FILE or --mcap FILE, or one of --rosbag, --track, --stops and --frames");
   }
-  const std::vector<fs::path> folders = logs_among(arguments.folders);
-  if (folders.size() > 1 && !arguments.mcap.empty()) {
+  Outcome outcome;
+  const Selection selection =
+      TRY(select_logs(arguments.folders, arguments.from, arguments.to, outcome));
+  if (selection.robots.size() > 1 && !arguments.mcap.empty()) {
     return fail("--mcap takes one robot; for an MCAP file of several, give --rosbag FILE");
   }
-  Export all(folders, TRY(read_window(folders, arguments.from, arguments.to)));
+  Export all(selection);
   if (!arguments.frames.empty()) {
     TRY(check_is_new(arguments.frames));
     std::error_code told_below;
@@ -261,33 +249,38 @@ Result<Exit> export_logs(const LogFlags& arguments) {
   TRY(all.write(arguments.track, log::export_track));
   TRY(all.write(arguments.mcap, write_mcap));
   TRY(all.write(arguments.rosbag, add_to_bag, [&] { bag->finish(); }));
-  return all.tell_findings();
+  return all.tell_findings(outcome).map([&] { return outcome.exit(); });
 }
 
+// It lists files, so each folder stands by itself.
 Result<Exit> list_clips(const LogFlags& arguments) {
-  const log::Window window =
-      TRY(read_window(logs_among(arguments.folders), arguments.from, arguments.to));
-  log::Findings findings;
-  std::ostringstream list;
-  for (const fs::path& folder : arguments.folders) {
-    if (is_beside_logs(folder)) continue;
-    const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
+  Outcome outcome;
+  const std::vector<log::OpenLog> logs = TRY(open_logs(arguments.folders, outcome)).logs;
+  const log::Window window = TRY(read_window(logs, arguments.from, arguments.to));
+  const auto last_part = [](const log::OpenLog& one) {
+    return (one.folders.front() / "").parent_path().filename();
+  };
+  std::string list;
+  for (const log::OpenLog& one : logs) {
     std::ostringstream its;
-    findings.add(TRY(log::show_clips(*disk, folder.string(), window, its)));
+    const Result<log::Findings> findings = log::show_clips(*one.disk, name_of(one), window, its);
+    findings ? outcome.add(*findings) : outcome.add(findings.error());
     // Two sites may each have a robot of one name.
-    const auto namesakes = std::ranges::count(arguments.folders, last_part(folder), last_part);
-    if (namesakes > 1 && !its.str().empty()) list << folder.string() << ":\n";
-    list << its.str();
+    if (!its.str().empty() && std::ranges::count(logs, last_part(one), last_part) > 1)
+      list += name_of(one) + ":\n";
+    list += its.str();
   }
-  std::cout << (list.str().empty() ? "No clip is here, though a robot may still be sending one\n"
-                                   : list.str());
-  return flush(std::cout, "the output").map([&] { return exit_after(findings); });
+  if (list.empty() && outcome.exit() == Exit::kWell) {
+    list = fmt::format("No clip is here{}, though a robot may still be sending one\n",
+                       describe(window));
+  }
+  return flush(std::cout << list, "the output").map([&] { return outcome.exit(); });
 }
 
-Result<Exit> copy(io::Disk& disk, const LogFlags& arguments) {
+Result<Exit> copy(const log::OpenLog& one, const LogFlags& arguments) {
   TRY(check_is_new(arguments.copy));
   const std::unique_ptr<io::Disk> to = TRY(io::make_disk(arguments.copy));
-  return log::copy_log(disk, *to).map([] { return Exit::kWell; });
+  return log::copy_log(*one.disk, *to).map([] { return Exit::kWell; });
 }
 
 }  // namespace
@@ -308,8 +301,9 @@ void add_log(CLI::App& app) {
                        auto action) -> CLI::App& {
     CLI::App& command =
         add_command(family, verb, summary, example(verb, rest), [=]() -> Result<Exit> {
-          const std::unique_ptr<io::Disk> disk = TRY(open_log(arguments->folder));
-          const Exit exit = TRY(action(*disk, *arguments));
+          log::OpenLog one{{arguments->folder}};
+          one.disk = TRY(log::open_log(arguments->folder));
+          const Exit exit = TRY(action(one, *arguments));
           return flush(std::cout, "the output").map([=] { return exit; });
         });
     command.add_option("FOLDER", arguments->folder, "The log's folder")->required();
@@ -335,10 +329,8 @@ void add_log(CLI::App& app) {
       ->required();
   const auto add_for_several = [&](const std::string& verb, const std::string& summary,
                                    std::string_view rest, auto action) -> CLI::App& {
-    CLI::App& command = add_command(family, verb, summary, example(verb, rest), [=] {
-      arguments->folders = open_out(arguments->folders);
-      return action(*arguments);
-    });
+    CLI::App& command =
+        add_command(family, verb, summary, example(verb, rest), [=] { return action(*arguments); });
     command.add_option("FOLDER", arguments->folders, "The folders of one or more logs")->required();
     return command;
   };

@@ -2,74 +2,43 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iostream>
+#include <set>
 
 #include "base/try.h"
-#include "io/disk/posix_disk.h"
 #include "log/images/clips.h"
 #include "log/inspect/wall_time.h"
-#include "log/read/manifest.h"
+#include "log/read/joined.h"
 
 namespace leash::cli {
 
-Result<std::unique_ptr<io::Disk>> open_log(const std::filesystem::path& folder) {
-  std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
-  if (!TRY(log::list_segments(*disk)).empty()) return disk;
-  // An archive may get a robot's clip before its first segment.
-  if (awaits_first_segment(folder)) {
-    if (!TRY(log::list_clips(*disk)).empty()) return disk;
-    if (TRY(disk->size_of(log::kIncomingClip))) return disk;
+Outcome& Outcome::add(Exit exit) {
+  const auto rank = [](Exit one) {
+    return std::pair(one != Exit::kWell && one != Exit::kNotKnown, one);
+  };
+  exit_ = std::ranges::max(exit_, exit, {}, rank);
+  return *this;
+}
+
+Outcome& Outcome::add(const log::Findings& findings) {
+  if (!findings.damage.empty()) return add(Exit::kBrokenPromise);
+  return add(findings.unknown.empty() ? Exit::kWell : Exit::kNotKnown);
+}
+
+Outcome& Outcome::add(const Error& error) {
+  std::cerr << "leash: " << error.message << '\n';
+  return add(Exit::kBadInput);
+}
+
+Result<log::FoundLogs> open_logs(std::span<const std::filesystem::path> paths, Outcome& outcome) {
+  log::FoundLogs found = log::find_logs(paths);
+  std::vector<Error> errors = found.unreadable;
+  errors.insert(errors.end(), found.mistaken.begin(), found.mistaken.end());
+  for (const Error& error : errors) {
+    if (found.logs.empty() && &error == &errors.back()) return tl::unexpected(error);
+    outcome.add(error);
   }
-  return fail(
-      "{} holds no .leashlog file; name a robot's [log] folder, or its folder in an archive",
-      folder.string());
-}
-
-std::filesystem::path last_part(const std::filesystem::path& path) {
-  return (path / "").parent_path().filename();
-}
-
-bool is_beside_logs(const std::filesystem::path& path) {
-  std::error_code unknown;
-  const std::filesystem::path name = last_part(path);
-  return name == "lost+found" || name.extension() == ".restraints" ||
-         (std::filesystem::is_regular_file(path, unknown) &&
-          !log::parse_segment({path.filename()}));
-}
-
-bool awaits_first_segment(const std::filesystem::path& folder) {
-  const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
-  return files && std::ranges::all_of(*files, [](const io::FileInfo& file) {
-           return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension) ||
-                  file.name == log::kIncomingClip || log::parse_clip(file);
-         });
-}
-
-std::vector<std::filesystem::path> open_out(const std::vector<std::filesystem::path>& folders) {
-  std::vector<std::filesystem::path> logs;
-  for (const std::filesystem::path& folder : folders) {
-    std::vector<std::filesystem::path> inner;
-    if (std::error_code unknown; awaits_first_segment(folder) && !open_log(folder)) {
-      for (const auto& entry : std::filesystem::directory_iterator(folder, unknown)) {
-        if (!entry.is_directory(unknown) || is_beside_logs(entry)) continue;
-        const std::vector one{entry.path()};
-        // A link may lead in a circle.
-        std::ranges::copy(entry.is_symlink(unknown) ? one : open_out(one),
-                          std::back_inserter(inner));
-      }
-    }
-    std::ranges::sort(inner);
-    std::ranges::copy(inner.empty() ? std::vector{folder} : inner, std::back_inserter(logs));
-  }
-  return logs;
-}
-
-bool is_passed_over(const std::filesystem::path& path) {
-  return is_beside_logs(path) || awaits_first_segment(path);
-}
-
-std::vector<std::filesystem::path> logs_among(std::vector<std::filesystem::path> folders) {
-  if (!std::ranges::all_of(folders, is_passed_over)) std::erase_if(folders, is_passed_over);
-  return folders;
+  return found;
 }
 
 Result<WallTime> last_day_of(io::Disk& disk, std::span<const log::BootIndex> boots) {
@@ -78,21 +47,50 @@ Result<WallTime> last_day_of(io::Disk& disk, std::span<const log::BootIndex> boo
   return clips.empty() ? WallTime() : clips.back().made;
 }
 
-Result<log::Window> read_window(std::span<const std::filesystem::path> folders,
-                                const std::string& from, const std::string& to) {
-  WallTime last_day;
-  for (const auto& folder : folders) {
-    const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
-    if (from.empty() && to.empty()) continue;
-    const std::vector<log::BootIndex> boots = TRY(log::index_boots(*disk));
-    last_day = std::max(last_day, TRY(last_day_of(*disk, boots)));
+Result<log::Window> read_window(std::span<const log::OpenLog> logs, const std::string& from,
+                                const std::string& to) {
+  if (from.empty() && to.empty()) return log::Window();
+  std::set<WallTime> last_days;
+  for (const log::OpenLog& one : logs) {
+    // Whoever then reads that log reports its failure.
+    const Result<WallTime> day = log::index_boots(*one.disk).and_then(
+        [&](const auto& boots) { return last_day_of(*one.disk, boots); });
+    if (day && *day != WallTime()) last_days.insert(*day);
   }
-  log::Window window;
-  if (!from.empty()) window.from = TRY(log::parse_time(from, last_day));
-  if (!to.empty()) window.to = TRY(log::parse_time(to, last_day));
-  if (window.from <= window.to) return window;
-  return fail("--from {} is after --to {}", log::local_text(window.from),
-              log::local_text(window.to));
+  if (last_days.empty()) last_days.emplace();
+  const auto window_on = [&](WallTime day) -> Result<log::Window> {
+    log::Window window;
+    if (!from.empty()) window.from = TRY(log::parse_time(from, day));
+    if (!to.empty()) window.to = TRY(log::parse_time(to, day));
+    return window;
+  };
+  const log::Window window = TRY(window_on(*last_days.rbegin()));
+  if (window.from > window.to) {
+    return fail("--from {} is after --to {}", log::local_text(window.from),
+                log::local_text(window.to));
+  }
+  if (window_on(*last_days.begin()).value_or(log::Window()) != window) {
+    std::cerr << "Note: these logs end on different days. All were read" << describe(window)
+              << "; for another day, give its date\n";
+  }
+  return window;
+}
+
+std::string describe(log::Window window) {
+  return (window.from == WallTime::min() ? "" : " from " + log::local_text(window.from)) +
+         (window.to == WallTime::max() ? "" : " to " + log::local_text(window.to));
+}
+
+Result<Selection> select_logs(std::span<const std::filesystem::path> paths, const std::string& from,
+                              const std::string& to, Outcome& outcome) {
+  log::FoundLogs found = TRY(open_logs(paths, outcome));
+  Selection selection{TRY(log::join_logs(std::move(found.logs)))};
+  selection.window = TRY(read_window(selection.robots, from, to));
+  for (const std::filesystem::path& folder : found.empty) {
+    std::cerr << folder.string() << " has no records yet\n";
+    if (!selection.window.is_all()) outcome.add(Exit::kNotKnown);
+  }
+  return selection;
 }
 
 Result<std::ofstream> create_output(const std::filesystem::path& path) {

@@ -21,18 +21,30 @@ void ReplayFlags::add_to(CLI::App& server) {
 }
 
 Result<Exit> run_replay(const models::Config& model, const ReplayFlags& flags) {
-  const std::vector<std::filesystem::path> folders = logs_among(open_out(flags.folders));
-  const log::Window window = TRY(read_window(folders, flags.from, flags.to));
+  Outcome outcome;
+  const Selection selection = TRY(select_logs(flags.folders, flags.from, flags.to, outcome));
   std::ofstream table;
   if (!flags.csv.empty()) table = TRY(create_output(flags.csv));
   replay::Replay replay(model, table.is_open() ? &table : nullptr);
-  for (const std::filesystem::path& folder : folders) {
-    const std::unique_ptr<io::Disk> disk = TRY(open_log(folder));
-    TRY(replay.add_robot(*disk, window));
+  std::string skipped;
+  for (const log::OpenLog& robot : selection.robots) {
+    Result<> model_answers;
+    const Result<log::Findings> findings = log::for_each_frame(
+        *robot.disk, selection.window,
+        [&](const log::KeptFrame& frame) { return model_answers = replay.take(frame); });
+    TRY(std::move(model_answers));
+    if (findings) {
+      outcome.add(*findings);
+      for (const std::string& damage : findings->damage) skipped += "skipped  " + damage + '\n';
+      for (const std::string& what : findings->unknown) skipped += "skipped  " + what + '\n';
+    } else {
+      outcome.add(findings.error());
+    }
   }
   if (table.is_open()) TRY(flush(table, flags.csv));
-  fmt::print("{}", TRY(replay.summary()));
-  return Exit::kWell;
+  const Result<std::string> summary = replay.summary();
+  fmt::print("{}{}", summary.value_or(""), skipped);
+  return summary.map([&](const auto&) { return outcome.exit(); });
 }
 
 }  // namespace leash::cli

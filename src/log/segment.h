@@ -41,6 +41,7 @@ struct Segment {
   std::uint64_t least_records = 0;
   Tick least_ticks_run = 0;
   bool ends_at_mark = false;    // Only the mark says so, and a copy may have taken that last.
+  bool begins_folder = false;   // In a joined log, no one folder has both it and an earlier one.
   std::vector<BootId> follows;  // On a boot's first: those that are known to have come before it.
 
   [[nodiscard]] std::vector<io::FileInfo> files() const;

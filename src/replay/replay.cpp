@@ -88,11 +88,6 @@ Replay::Replay(const models::Config& config, std::ostream* table) : config_(conf
              "logged_done,done,failure\n";
 }
 
-Result<> Replay::add_robot(io::Disk& disk, log::Window window) {
-  return log::for_each_frame(disk, window, std::bind_front(&Replay::take, this))
-      .map([this](const log::Findings& found) { findings_.add(found); });
-}
-
 Result<> Replay::connect() {
   if (caller_) return {};
   client_ = models::make_client(config_, {});
@@ -132,8 +127,6 @@ Result<> Replay::take(const log::KeptFrame& frame) {
     ++too_old_;
     return {};
   }
-  // A robot's own folder and its archive may both have it.
-  if (!replayed_.emplace(frame.image.boot(), frame.image.frame()).second) return {};
   TRY(connect());
   const log::Schedule& logged = *frame.plan;
   const std::string which =
@@ -186,7 +179,6 @@ Result<std::string> Replay::summary() const {
   if (too_old_ > 0) {
     text += fmt::format("skipped  {} that an earlier release kept without their state\n", too_old_);
   }
-  for (const std::string& damage : findings_.damage) text += fmt::format("skipped  {}\n", damage);
   return text;
 }
 

@@ -19,7 +19,7 @@ class Replay {
   Replay(const models::Config& config, std::ostream* table);
 
   // Blocks. Fails if the model cannot be reached, but not for a frame that it gives no plan for.
-  Result<> add_robot(io::Disk& disk, log::Window window);
+  Result<> take(const log::KeptFrame& frame);
   // For an operator. Fails if no frame got a plan.
   [[nodiscard]] Result<std::string> summary() const;
 
@@ -37,15 +37,12 @@ class Replay {
   Result<> connect();
   Result<wire::ModelOutput> ask(const wire::Observation& observation);
   Result<wire::Plan> plan_for(const log::KeptFrame& frame);
-  Result<> take(const log::KeptFrame& frame);
 
   const models::Config& config_;
   std::ostream* table_;
   models::Echoes echoes_;
   std::unique_ptr<models::Client> client_;
   std::unique_ptr<models::Caller> caller_;  // Null until it has warmed up, and after an error.
-  std::set<std::pair<std::uint64_t, std::uint64_t>> replayed_;  // Boots and frames.
-  log::Findings findings_;
   Differences speed_;
   Differences turn_rate_;
   std::set<std::string> logged_versions_;

@@ -45,7 +45,7 @@ struct Incident {
 class Clipper {
  public:
   static constexpr Duration kBefore = 20s;
-  static constexpr Duration kAfter = 10s;
+  static constexpr Duration kAfter = log::kClipAfter;
   // The log's next sync may wait behind this much, and one frame.
   static constexpr std::size_t kSyncBytes = 128'000;
 

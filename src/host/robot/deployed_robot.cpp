@@ -121,7 +121,7 @@ void DeployedRobot::mark(std::string note) {
   note.resize(std::min(note.size(), kMaxNoteBytes));
   loop_.post([this, note = std::move(note)] {
     const io::Clock& clock = loop_.clock();
-    custodian_.keep_clip({clock.now(), clock.wall(), "marked: " + note, true});
+    custodian_.keep_clip({clock.now(), clock.wall(), log::incident_of_mark(note), true});
     host_.control()->note_mark(note);
   });
 }

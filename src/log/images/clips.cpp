@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint64_t kRoomForLog = 32'000'000;
 
 std::string clip_name(std::uint64_t number, std::uint64_t boot, std::uint32_t unix_s) {
-  return fmt::format("{:010}-{:016x}-{:010}.leashclip", number, boot, unix_s);
+  return fmt::format("{:010}-{:016x}-{:010}{}", number, boot, unix_s, kClipExtension);
 }
 
 }  // namespace

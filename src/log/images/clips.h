@@ -20,6 +20,9 @@ inline constexpr std::uint64_t kMaxClipFileBytes = 32'000'000;
 inline constexpr std::uint64_t kLeastClipCost = 256'000;
 // A file is closed so long after it was made. A clip that goes on takes another.
 inline constexpr Duration kLongestClipFile = 60s;
+// A clip goes on for so long after its last incident.
+inline constexpr Duration kClipAfter = 10s;
+inline constexpr std::string_view kClipExtension = ".leashclip";
 // In an archive, the clip that is on its way.
 inline constexpr const char* kIncomingClip = "clip.part";
 
@@ -41,6 +44,8 @@ struct ClipFile {
 // Only for a name such as a robot gives: 0000000003-3f9a0c51d2e8b674-1893456000.leashclip.
 std::optional<ClipFile> parse_clip(const io::FileInfo& file);
 std::string second_copy_name(std::string clip, std::string_view digest);
+// What a clip's Image::incident says of a mark.
+inline std::string incident_of_mark(const std::string& note) { return "marked: " + note; }
 // By number, with second copies.
 Result<std::vector<ClipFile>> list_clips(io::Disk& disk);
 

@@ -14,7 +14,8 @@ constexpr std::uint64_t kFiles = 8;
 constexpr std::uint64_t kSmallestFileBytes = 4096;
 // With less than this the robot is about to halt, so the newest file goes too.
 constexpr std::uint64_t kLastRoomBytes = 400'000;
-constexpr std::string_view kImageExtension = ".leashimg";
+// Damage may have taken frames from so long before or after those that are left.
+constexpr Duration kDamageReaches = 10min;
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
   std::vector<io::FileInfo> files = TRY(disk.list());
@@ -112,21 +113,34 @@ Result<> ImageRing::open_file() {
   return {};
 }
 
-Result<> scan_images(io::Disk& disk, const std::string& file,
-                     const std::function<void(const Image&, std::uint64_t)>& take) {
+Result<std::uint64_t> scan_images(io::Disk& disk, const std::string& file,
+                                  const std::function<void(const Image&, std::uint64_t)>& take) {
+  const bool grows = disk.being_written(file);
   BlockScanner scanner(disk, file, 0);
   Image image;
   Result<> intact;
   std::uint64_t end = 0;  // Of the last intact block. Two zeros lie between blocks.
-  while (const std::optional<Block> block = TRY(scanner.next())) {
-    if (!parse(block, image)) continue;
-    if (block->offset > end + 2 && intact) {
-      intact = fail("damage in {}: bytes {} to {} are damaged", file, end, block->offset - 1);
-    }
-    end = block->offset + block->bytes;
-    take(image, block->offset);
+  const auto damaged_until = [&](std::uint64_t offset) {
+    if (intact) intact = fail("damage in {}: bytes {} to {} are damaged", file, end, offset - 1);
+  };
+  std::uint64_t last_end = 0;  // Of any block.
+  Result<std::optional<Block>> next;
+  while ((next = scanner.next()) && *next) {
+    const Block block = next->value_or(Block());
+    // A power cut takes a block's end, or leaves zeros there. It spares no unreadable one's zeros.
+    const bool follows_whole_one = last_end > end && block.offset == last_end + 2;
+    const bool is_intact = parse(block, image);
+    if (is_intact ? block.offset > end + 2 : follows_whole_one) damaged_until(block.offset);
+    last_end = block.offset + block.bytes;
+    if (!is_intact) continue;
+    end = last_end;
+    take(image, block.offset);
   }
-  return intact;
+  const std::optional<std::uint64_t> bytes = TRY(disk.size_of(file));
+  if (!bytes) return 0;
+  if (!next) return fail("damage in {}: {}", file, next.error().message);
+  if (!grows && last_end > end && last_end + 1 == *bytes) damaged_until(*bytes);
+  return intact.map([&] { return grows ? 0 : *bytes - std::min(*bytes, end + 1); });
 }
 
 std::string owner_of(io::Disk& disk, const ClipFile& clip, Owners& owners) {
@@ -139,20 +153,29 @@ std::string owner_of(io::Disk& disk, const ClipFile& clip, Owners& owners) {
 
 Result<ImageIndex> ImageIndex::make(io::Disk& disk, WallTime from, WallTime to) {
   ImageIndex index(disk);
+  std::optional<bool> is_near;  // Whether any frame of the last file is. Absent: none has a time.
   const auto add = [&](const std::string& file) {
+    is_near.reset();
     return scan_images(disk, file, [&](const Image& image, std::uint64_t offset) {
       if (image.ends_file() || !image.incident().empty()) return;
       Place place{file, offset};
-      if (image.has_unix_us()) place.captured = WallTime(Duration(image.unix_us()));
+      if (image.has_unix_us()) {
+        const WallTime time = place.captured.emplace(Duration(image.unix_us()));
+        is_near = is_near == true || (time + kDamageReaches >= from && time - kDamageReaches <= to);
+      }
       if (!image.goal().empty()) index.goals_[image.goal_digest()] = place;
       index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = place;
     });
   };
-  for (const io::FileInfo& file : TRY(list_ring(disk))) std::ignore = add(file.name);
+  for (const io::FileInfo& file : TRY(list_ring(disk))) {
+    if (const auto torn = add(file.name); !torn && is_near.value_or(true))
+      index.damage_.push_back(torn.error().message);
+  }
   for (const ClipFile& clip : TRY(list_clips(disk))) {
     if (!clip.may_overlap(from, to)) continue;
-    if (const Result<> intact = add(clip.name); !intact)
-      index.damage_.push_back(intact.error().message);
+    const Result<std::uint64_t> torn = add(clip.name);
+    if (!torn) index.damage_.push_back(torn.error().message);
+    if (torn && *torn > 0) index.torn_[clip.name] = *torn;
   }
   return index;
 }

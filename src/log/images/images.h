@@ -18,6 +18,7 @@
 
 namespace leash::log {
 
+inline constexpr std::string_view kImageExtension = ".leashimg";
 // A file, an eighth of the ring, must hold the largest frame.
 inline constexpr std::uint64_t kMinRingBytes = 8'000'000;
 // What ext4 adds to a sync of a file that has grown, as bench/card_writes.py shows.
@@ -52,9 +53,10 @@ class ImageRing {
 };
 
 // Gives each intact block of a ring's or a clip's file, with its offset. It then fails if some
-// bytes could not be read, other than a torn tail.
-Result<> scan_images(io::Disk& disk, const std::string& file,
-                     const std::function<void(const Image&, std::uint64_t)>& take);
+// bytes could not be read, other than a torn tail, whose size it returns. A file that has been
+// deleted has no flaw.
+Result<std::uint64_t> scan_images(io::Disk& disk, const std::string& file,
+                                  const std::function<void(const Image&, std::uint64_t)>& take);
 
 // The robot that made it. Empty if nothing says.
 std::string owner_of(io::Disk& disk, const ClipFile& clip, Owners& owners);
@@ -75,8 +77,10 @@ class ImageIndex {
   bool date(Key key, WallTime captured);
   // In order of time.
   [[nodiscard]] std::vector<std::pair<WallTime, Key>> between(WallTime from, WallTime to) const;
-  // Of clips, a sentence each.
+  // A sentence each.
   [[nodiscard]] const std::vector<std::string>& damage() const { return damage_; }
+  // The size of each clip's, by its name. Any power cut may tear the ring.
+  [[nodiscard]] const std::map<std::string, std::uint64_t>& torn_tails() const { return torn_; }
 
  private:
   struct Place {
@@ -90,6 +94,7 @@ class ImageIndex {
 
   io::Disk* disk_;
   std::vector<std::string> damage_;
+  std::map<std::string, std::uint64_t> torn_;
   std::map<Key, Place> places_;
   std::map<std::uint64_t, Place> goals_;  // By digest.
 };

@@ -19,6 +19,7 @@ struct Window {
   WallTime from = WallTime::min();
   WallTime to = WallTime::max();
 
+  bool operator==(const Window&) const = default;
   [[nodiscard]] bool is_all() const { return from == WallTime::min() && to == WallTime::max(); }
   [[nodiscard]] bool overlaps(Window other) const { return from <= other.to && to >= other.from; }
 };
@@ -55,7 +56,8 @@ Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 // The segments that are missing from between the boots, and may have held some of `window`.
 std::vector<Damage> missing_in(std::span<const BootIndex> boots, Window window);
 
-// The time of the latest record, or 1970 if none has one.
+// The end of the newest boot whose clock was set, or else the latest end of any. 1970 if none has
+// one.
 WallTime end_of(std::span<const BootIndex> boots);
 
 }  // namespace leash::log

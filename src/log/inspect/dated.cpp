@@ -21,14 +21,21 @@ std::string describe_hole(Window hole) {
 
 }  // namespace
 
-Result<Findings> DatedVisitor::replay_window(Window window) {
+Result<Findings> DatedVisitor::replay_what_is_in(Window window) {
   window_ = window;
+  if (const std::optional<Damage> loss = find_total_loss(disk_)) on_damage(*loss);
   if (window.is_all())
     return replay_all_of(TRY(list_history(disk_))).map([&] { return findings_; });
   const std::vector<BootIndex> boots = TRY(index_boots(disk_));
   note_restarts(boots);
   for (const BootIndex& boot : boots) TRY(replay_all_of(boot.covering(disk_, window)));
   for (const Damage& damage : missing_in(boots, window)) on_damage(damage);
+  return findings_;
+}
+
+Result<Findings> DatedVisitor::replay_window(Window window) {
+  TRY(replay_what_is_in(window));
+  if (window.is_all()) return findings_;
   for (const Window hole : coverage_.holes_in(window)) note_unknown(describe_hole(hole));
   if (first_unconfirmed_) {
     note_unknown("some ticks are unconfirmed, the first at " + local_text(first_unconfirmed_));
@@ -47,7 +54,19 @@ void DatedVisitor::on_record(const Record& record) {
     tick_zeros_[record.tick()] = tick_zero_of(record);
     if (tick_zeros_.size() > kAnchorsKept) tick_zeros_.erase(tick_zeros_.begin());
   }
+  if (record.has_unlisted_since() && needs(record.body_case())) note_left_out(record);
   if (const When time = time_of(record.tick()); in_window(time)) on_dated_record(time, record);
+}
+
+void DatedVisitor::note_left_out(const Record& record) {
+  const When from = time_of(record.unlisted_since());
+  const When to = time_of(record.tick());
+  if (from && to && from <= to && !window_.overlaps({*from, *to})) return;
+  note_unknown(fmt::format("its disk was out, so the robot left out {} from {} to {}",
+                           record.has_track()    ? "its track"
+                           : record.has_marked() ? "marks"
+                                                 : "some events",
+                           local_text(from), local_text(to)));
 }
 
 void DatedVisitor::on_row(const Row& row) {
@@ -71,6 +90,7 @@ void DatedVisitor::on_ticks_run(Tick ticks_run) {
 
 // A window is judged by the time that its records cover.
 void DatedVisitor::on_unknown(const std::string& what) {
+  covered_until_.reset();
   if (window_.is_all()) note_unknown(what);
 }
 

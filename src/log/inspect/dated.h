@@ -19,6 +19,8 @@ class DatedVisitor : public RowVisitor {
 
   // Gives what lies in `window`.
   Result<Findings> replay_window(Window window);
+  // The same, but a time with no record is no finding.
+  Result<Findings> replay_what_is_in(Window window);
   Result<> replay_all_of(std::span<const Segment> segments);
 
   void on_record(const Record& record) final;
@@ -35,6 +37,8 @@ class DatedVisitor : public RowVisitor {
   virtual void on_dated_row(When /*time*/, const Row& /*row*/) {}
   virtual void on_batch(Tick /*ticks_run*/) {}
   virtual void tell(const std::string& /*finding*/) {}
+  // Whether its answer lacks something if the robot left out records of that kind.
+  [[nodiscard]] virtual bool needs(Record::BodyCase /*kind*/) const { return false; }
 
   // Of the boot that is being read.
   [[nodiscard]] const Boot& boot() const { return boot_; }
@@ -50,6 +54,7 @@ class DatedVisitor : public RowVisitor {
   void begin(const Boot& boot);
   [[nodiscard]] bool in_window(When time) const;
   bool had_restarted(Tick tick);
+  void note_left_out(const Record& record);
   void note_unknown(const std::string& what);
 
   io::Disk& disk_;

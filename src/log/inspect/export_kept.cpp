@@ -15,13 +15,15 @@ namespace leash::log {
 
 Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, bool header) {
   if (header) out << "time,robot,boot,x,y,yaw,v,w\n";
-  TRY(for_each_point(disk, window, [&](const TrackPoint& point) {
+  const auto write = [&](const TrackPoint& point) {
     fmt::print(out, "{},{},{:016x},{}\n", utc_text(point.measured), csv_text(point.robot),
                static_cast<std::uint64_t>(point.boot),
                point.pose ? fmt::format("{},,", fmt::join(*point.pose, ","))
                           : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")));
-  }));
-  return DatedVisitor(disk).replay_window(window);
+  };
+  Findings findings = TRY(for_each_point(disk, window, write));
+  findings.add(TRY(DatedVisitor(disk).replay_window(window)));
+  return findings;
 }
 
 Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save) {

@@ -8,6 +8,7 @@
 #include "log/images/images.h"
 #include "log/inspect/dated.h"
 #include "log/inspect/json.h"
+#include "log/inspect/kept.h"
 #include "log/inspect/mcap.h"
 #include "log/inspect/words.h"
 
@@ -82,6 +83,8 @@ class McapExport final : public DatedVisitor {
                     name(row.source), row.schedule != nullptr ? row.schedule->frame() : 0));
   }
 
+  [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind != Record::kTrack; }
+
   void tell(const std::string& finding) override {
     if (now_ != WallTime{}) add_event(kError, finding);
   }
@@ -146,6 +149,7 @@ Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out) {
   const ImageIndex ring = TRY(ImageIndex::make(disk, window.from, window.to));
   McapWriter mcap(out);
   Findings findings = TRY(McapExport(disk, ring, mcap).replay_window(window));
+  findings.add(findings_of(ring));
   mcap.finish();
   return findings;
 }

@@ -16,7 +16,7 @@ Result<Findings> show(io::Disk& disk, Window window, std::ostream& out);
 // Shows the last few seconds. Then shows what is new each time that `wait` returns true.
 Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out);
 // A few lines for each file of a clip and, if the window has a start, one for each mark with none.
-// `label` serves if no segment names the robot. Its findings are those files' damage alone.
+// `label` serves if no segment names the robot. A time with no record is no finding.
 Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window window,
                             std::ostream& out);
 // Checks every checksum and that no record or segment is missing, and sums up each boot.

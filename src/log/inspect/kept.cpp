@@ -12,12 +12,6 @@
 namespace leash::log {
 namespace {
 
-// A plan or a point is logged a little after the time that it is about.
-Window with_later_records(Window window) {
-  constexpr Duration kLoggedWithin = 3s;
-  return {window.from, std::min(window.to, WallTime::max() - kLoggedWithin) + kLoggedWithin};
-}
-
 class PlanFinder final : public DatedVisitor {
  public:
   PlanFinder(io::Disk& disk, ImageIndex& images) : DatedVisitor(disk), images_(images) {}
@@ -46,17 +40,31 @@ class PointFinder final : public DatedVisitor {
     std::ranges::for_each(points_of(time, BootId{boot().id()}, record), std::ref(take_));
   }
 
+  [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind == Record::kTrack; }
+
   std::function<void(const TrackPoint&)> take_;
 };
 
 }  // namespace
+
+Window with_later_records(Window window, Duration logged_within) {
+  return {window.from, std::min(window.to, WallTime::max() - logged_within) + logged_within};
+}
+
+Findings findings_of(const ImageIndex& images) {
+  Findings findings{.damage = images.damage()};
+  for (const auto& [clip, bytes] : images.torn_tails())
+    findings.unknown.push_back(describe_torn_tail(clip, bytes));
+  return findings;
+}
 
 Result<Findings> for_each_frame(io::Disk& disk, Window window,
                                 const std::function<Result<>(const KeptFrame&)>& take) {
   ImageIndex images = TRY(ImageIndex::make(disk, window.from, window.to));
   Owners owners = TRY(Owners::make(disk));
   PlanFinder finder(disk, images);
-  TRY(finder.replay_window(with_later_records(window)));
+  Findings findings = TRY(finder.replay_what_is_in(with_later_records(window)));
+  findings.add(findings_of(images));
   for (const auto& [captured, key] : images.between(window.from, window.to)) {
     std::optional<Image> image = images.find(key.first, key.second);
     if (!image) continue;  // A running robot has just written over it.
@@ -65,7 +73,7 @@ Result<Findings> for_each_frame(io::Disk& disk, Window window,
     TRY(take({captured, *std::move(image), plan == finder.plans.end() ? nullptr : &plan->second,
               robot}));
   }
-  return Findings{.damage = images.damage()};
+  return findings;
 }
 
 std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record) {
@@ -86,14 +94,14 @@ std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record) 
   return points;
 }
 
-Result<> for_each_point(io::Disk& disk, Window window,
-                        const std::function<void(const TrackPoint&)>& take) {
+Result<Findings> for_each_point(io::Disk& disk, Window window,
+                                const std::function<void(const TrackPoint&)>& take) {
   Owners owners = TRY(Owners::make(disk));
   PointFinder finder(disk, [&](TrackPoint point) {
     point.robot = owners.of(point.boot);
     if (window.overlaps({point.measured, point.measured})) take(point);
   });
-  return finder.replay_window(with_later_records(window)).map([](auto&&) {});
+  return finder.replay_what_is_in(with_later_records(window));
 }
 
 }  // namespace leash::log

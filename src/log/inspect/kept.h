@@ -6,10 +6,16 @@
 #include <optional>
 #include <string>
 
+#include "log/images/images.h"
 #include "log/inspect/boots.h"
 #include "log/inspect/findings.h"
 
 namespace leash::log {
+
+// A plan, a point or a stop is logged a little after the time that it is about.
+Window with_later_records(Window window, Duration logged_within = 3s);
+
+Findings findings_of(const ImageIndex& images);
 
 struct KeptFrame {
   WallTime captured;
@@ -18,8 +24,8 @@ struct KeptFrame {
   std::string robot;               // Empty if nothing says.
 };
 
-// Gives the frames of the ring and the clips, once each, in order of time. Its findings are the
-// clips' damage alone.
+// Gives the frames of the ring and the clips, once each, in order of time. Here and for points, a
+// time with no record is no finding.
 Result<Findings> for_each_frame(io::Disk& disk, Window window,
                                 const std::function<Result<>(const KeptFrame&)>& take);
 
@@ -34,7 +40,7 @@ struct TrackPoint {
 
 // In order of time. `time` is the record's.
 std::vector<TrackPoint> points_of(When time, BootId boot, const Record& record);
-Result<> for_each_point(io::Disk& disk, Window window,
-                        const std::function<void(const TrackPoint&)>& take);
+Result<Findings> for_each_point(io::Disk& disk, Window window,
+                                const std::function<void(const TrackPoint&)>& take);
 
 }  // namespace leash::log

@@ -151,6 +151,11 @@ class MomentFinder final : public DatedVisitor {
     if (record.has_attached()) keep(moment_.attached, "relay");
     if (record.has_hindrance()) keep(moment_.hindrance, "hindrance");
     if (record.has_speed_limit()) keep(moment_.speed_limit, "speed limit");
+    if ((record.has_track() || record.has_marked()) && record.has_unlisted_since() &&
+        record.unlisted_since() <= moment_.tick + kMarksWithin && record.tick() > moment_.tick) {
+      flaws_.unknown.push_back(fmt::format("its disk was out, so some of its {} left out",
+                                           record.has_track() ? "track was" : "marks were"));
+    }
     if (record.has_missed() && record.tick() <= moment_.tick) {
       moment_.why_none = "its computer froze, and the base braked by itself";
     }

@@ -34,6 +34,8 @@ class Rosbag::Commands final : public DatedVisitor {
                        row.command.angular_urad_s / 1e6));
   }
 
+  [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind != Record::kTrack; }
+
   void tell(const std::string& words) override {
     if (now_ != WallTime{}) bag_.add('/' + robot() + "/events", now_, ros_string(words));
   }
@@ -47,7 +49,7 @@ Result<Findings> Rosbag::add_robot(io::Disk& disk, Window window) {
   spaces_.clear();
   Owners owners = TRY(Owners::make(disk));
   Findings findings = TRY(Commands(disk, *this, owners).replay_window(window));
-  TRY(add_track(disk, window));
+  findings.add(TRY(add_track(disk, window)));
   findings.add(TRY(add_frames(disk, window)));
   if (is_full_)
     return fail("a file holds at most {} topics; export fewer robots", channels_.size());
@@ -63,7 +65,7 @@ const std::string& Rosbag::space_of(const std::string& robot) {
   return space;
 }
 
-Result<> Rosbag::add_track(io::Disk& disk, Window window) {
+Result<Findings> Rosbag::add_track(io::Disk& disk, Window window) {
   return for_each_point(disk, window, [&](const TrackPoint& point) {
     const std::string& robot = space_of(point.robot);
     const std::string space = '/' + robot;

@@ -25,7 +25,7 @@ class Rosbag {
   class Commands;
 
   void add(const std::string& topic, WallTime time, const RosMessage& message);
-  Result<> add_track(io::Disk& disk, Window window);
+  Result<Findings> add_track(io::Disk& disk, Window window);
   Result<Findings> add_frames(io::Disk& disk, Window window);
   const std::string& space_of(const std::string& robot);
 

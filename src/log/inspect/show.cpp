@@ -31,6 +31,8 @@ class Printer final : public DatedVisitor {
           "the ticks from here to the next record, if there is one, are unconfirmed");
   }
 
+  [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind != Record::kTrack; }
+
   void print(When time, Tick tick, std::string_view what) {
     out_ << fmt::format("{}  tick {:<7} {}\n", local_text(time), tick, what);
   }

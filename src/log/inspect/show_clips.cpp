@@ -11,6 +11,9 @@
 namespace leash::log {
 namespace {
 
+// A robot with no frame for so long calls its camera silent. Anchors are far nearer than this too.
+constexpr Duration kSlack = 1s;
+
 struct ClipSummary {
   void add(const Image& image) {
     is_whole |= image.ends_file();
@@ -18,7 +21,7 @@ struct ClipSummary {
     const WallTime time{Duration(image.unix_us())};
     all = {std::min(all.from, time), std::max(all.to, time)};
     if (image.frame() == 0) {
-      incidents += fmt::format("  {}  {}\n", local_text(time), printable(image.incident()));
+      incidents.emplace_back(time, image.incident());
       return;
     }
     if (frames++ == 0) first = last = time;
@@ -30,8 +33,47 @@ struct ClipSummary {
   WallTime last;
   Duration longest_gap{};
   std::uint64_t frames = 0;
-  std::string incidents;
+  std::vector<std::pair<WallTime, std::string>> incidents;
   bool is_whole = false;
+  Result<std::uint64_t> torn_bytes;
+};
+
+// A clip may take several files, whose numbers follow each other.
+class ClipChains {
+ public:
+  // In order of number.
+  void add(const ClipFile& file, const ClipSummary& clip) {
+    Link& link = links_[{file.boot, file.number}];
+    if (const Link* before = find(file, -1)) link.incident = before->incident;
+    if (!clip.incidents.empty()) link.incident = clip.incidents.back().first;
+    if (clip.frames > 0) link.first_frame = std::min(link.first_frame, clip.first);
+  }
+
+  // A line, or none.
+  [[nodiscard]] std::string what_lacks(const ClipFile& file, const ClipSummary& clip) const {
+    if (!clip.is_whole) return "  it is still being written, or was cut short\n";
+    const When incident = find(file, 0)->incident;
+    if (!incident) return "  its clip's start is not here\n";
+    const WallTime end = *incident + kClipAfter;
+    const Link* next = find(file, 1);
+    if (clip.frames == 0 || clip.last + kSlack >= end) return "";
+    if (next != nullptr && next->first_frame <= end) return "";
+    return fmt::format("  its clip was cut short by {:.1f} s, or the rest is not here\n",
+                       to_seconds(end - clip.last));
+  }
+
+ private:
+  struct Link {
+    When incident;  // The last so far.
+    WallTime first_frame = WallTime::max();
+  };
+
+  [[nodiscard]] const Link* find(const ClipFile& file, int offset) const {
+    const auto link = links_.find({file.boot, file.number + offset});
+    return link == links_.end() ? nullptr : &link->second;
+  }
+
+  std::map<std::pair<BootId, std::uint64_t>, Link> links_;
 };
 
 class MarkFinder final : public DatedVisitor {
@@ -40,16 +82,35 @@ class MarkFinder final : public DatedVisitor {
 
   struct Found {
     BootId boot;
+    std::string note;
     std::string words;
   };
   std::multimap<WallTime, Found> marks;
 
+  // Forgets the one mark, if any, that this incident of a clip stands for.
+  void strike(BootId boot, WallTime time, const std::string& incident) {
+    if (!struck_.emplace(boot, time, incident).second) return;  // In a second copy.
+    auto nearest = marks.end();
+    const auto distance = [&](auto mark) { return std::chrono::abs(mark->first - time); };
+    for (auto mark = marks.lower_bound(time - kSlack); mark != marks.upper_bound(time + kSlack);
+         ++mark) {
+      if (mark->second.boot != boot || incident != incident_of_mark(mark->second.note)) continue;
+      if (nearest == marks.end() || distance(mark) < distance(nearest)) nearest = mark;
+    }
+    if (nearest != marks.end()) marks.erase(nearest);
+  }
+
  private:
+  [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind == Record::kMarked; }
+
   void on_dated_record(When time, const Record& record) override {
     if (record.has_marked() && time) {
-      marks.emplace(*time, Found{BootId{boot().id()}, describe(record, boot())});
+      marks.emplace(*time,
+                    Found{BootId{boot().id()}, record.marked().note(), describe(record, boot())});
     }
   }
+
+  std::set<std::tuple<BootId, WallTime, std::string>> struck_;
 };
 
 }  // namespace
@@ -63,25 +124,43 @@ Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window win
   };
   MarkFinder unfilmed(disk);
   // Otherwise a list of a few files would read months of records.
-  if (window.from != WallTime::min()) TRY(unfilmed.replay_window(window));
+  if (window.from != WallTime::min()) {
+    findings = TRY(unfilmed.replay_what_is_in(window));
+  } else if (const std::optional<Damage> loss = find_total_loss(disk)) {
+    findings.damage.push_back(describe(*loss));
+  }
+  for (const auto& kind : {findings.damage, findings.unknown}) {
+    for (const std::string& what : kind) fmt::print(out, "{}: {}\n", printable(label), what);
+  }
+  std::vector<std::pair<ClipFile, ClipSummary>> clips;
+  ClipChains chains;
   for (const ClipFile& file : TRY(list_clips(disk))) {
     if (!file.may_overlap(window.from, window.to)) continue;
-    ClipSummary clip;
-    const Result<> intact =
+    ClipSummary& clip = clips.emplace_back(file, ClipSummary()).second;
+    clip.torn_bytes =
         scan_images(disk, file.name, [&](const Image& image, std::uint64_t) { clip.add(image); });
-    std::erase_if(unfilmed.marks, [&](const auto& mark) {
-      return clip.all.overlaps({mark.first - 1s, mark.first + 1s});
-    });
-    if (intact && !window.overlaps(clip.all)) continue;
-    fmt::print(out, "{}: {}\n{}", shown(owner_of(disk, file, owners)), file.name, clip.incidents);
+    chains.add(file, clip);
+    for (const auto& [time, what] : clip.incidents) unfilmed.strike(file.boot, time, what);
+  }
+  for (const auto& [file, clip] : clips) {
+    const Result<std::uint64_t>& torn = clip.torn_bytes;
+    if (torn == 0U && !window.overlaps(clip.all)) continue;
+    fmt::print(out, "{}: {}\n", shown(owner_of(disk, file, owners)), file.name);
+    for (const auto& [time, what] : clip.incidents)
+      fmt::print(out, "  {}  {}\n", local_text(time), printable(what));
     if (clip.frames > 0) {
       fmt::print(out, "  {} frames from {} to {}, at most {} ms apart\n", clip.frames,
                  local_text(clip.first), local_text(clip.last), clip.longest_gap / 1ms);
     } else {
       out << "  no frames\n";
     }
-    if (!clip.is_whole) out << "  it is still being written, or was cut short\n";
-    if (!intact) fmt::print(out, "  {}\n", findings.damage.emplace_back(intact.error().message));
+    out << chains.what_lacks(file, clip);
+    if (!torn) {
+      fmt::print(out, "  {}\n", findings.damage.emplace_back(torn.error().message));
+    } else if (*torn > 0) {
+      fmt::print(out, "  {}\n",
+                 findings.unknown.emplace_back(describe_torn_tail(file.name, *torn)));
+    }
   }
   for (const auto& [time, mark] : unfilmed.marks) {
     fmt::print(out, "{}: no clip here of\n  {}  {}\n", shown(owners.of(mark.boot)),

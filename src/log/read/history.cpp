@@ -9,6 +9,7 @@
 
 #include "base/try.h"
 #include "log/mark.h"
+#include "log/read/joined.h"
 #include "log/read/lineage.h"
 #include "log/read/manifest.h"
 #include "log/read/old_formats.h"
@@ -244,7 +245,52 @@ void note_open_copies(io::Disk& disk, Segment& segment) {
   }
 }
 
+// In a joined log, only what one of the folders shows to be missing is lost. Between the end of an
+// old copy and the start of a pruned folder, records were deleted on purpose.
+void heed_folders(std::vector<Segment>& joined, std::span<const std::vector<Segment>> folders) {
+  std::map<std::pair<BootId, std::uint64_t>, std::size_t> places;
+  for (std::size_t i = 0; i < joined.size(); ++i) places[{joined[i].boot, joined[i].number}] = i;
+  std::vector<Segment> shown(joined.size());  // What the folders say of each.
+  std::vector<bool> spanned(joined.size());   // One folder reaches from it to the next.
+  for (const std::vector<Segment>& folder : folders) {
+    std::size_t first = joined.size();
+    std::size_t last = 0;
+    for (const Segment& own : folder) {
+      const auto place = places.find({own.boot, own.number});
+      if (place == places.end()) continue;
+      const std::size_t i = place->second;
+      first = std::min(first, i);
+      last = std::max(last, i);
+      expect_of(shown[i], own.least_records, own.least_ticks_run);
+      if (!own.missing_after.empty()) shown[i].missing_after = own.missing_after;
+    }
+    for (std::size_t i = first; i < last; ++i) spanned[i] = true;
+    // Another folder may have only the start of what this one has lost at its end.
+    if (first > last || folder.back().missing_after.empty()) continue;
+    for (std::size_t i = last; i + 1 < joined.size(); ++i) spanned[i] = true;
+  }
+  for (std::size_t i = 0; i < joined.size(); ++i) {
+    Segment& segment = joined[i];
+    const bool ends_there = expect_of(segment, shown[i].least_records, shown[i].least_ticks_run);
+    if (i + 1 == joined.size()) {
+      if (!segment.missing_after.empty() || shown[i].missing_after.empty()) continue;
+      segment.missing_after = shown[i].missing_after;
+      segment.sequel = Sequel::kMissing;
+    } else if (!spanned[i]) {
+      joined[i + 1].begins_folder = true;
+      segment.least_records = shown[i].least_records;
+      segment.least_ticks_run = shown[i].least_ticks_run;
+      const bool has_gap = !std::exchange(segment.missing_after, {}).empty() || !ends_there;
+      if (!has_gap || segment.sequel == Sequel::kNext) continue;  // A reader finds one in a boot.
+      segment.sequel = Sequel::kElsewhere;
+      segment.doubt = fmt::format("no folder has what came just after {}", segment.name);
+    }
+  }
+}
+
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
+  std::vector<std::vector<Segment>> folders;
+  for (const auto& part : parts_of(disk)) folders.push_back(TRY(list_history(*part)));
   // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
   const std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
@@ -258,6 +304,7 @@ Result<std::vector<Segment>> list_once(io::Disk& disk) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
     history.back().sequel = Sequel::kMissing;
   }
+  if (!folders.empty()) heed_folders(history, folders);
   return history;
 }
 
@@ -280,6 +327,16 @@ Result<std::vector<Segment>> list_history(io::Disk& disk) {
     if (gaps.empty() || gaps == last_gaps || listings == kMostListings) return history;
     last_gaps = std::move(gaps);
   }
+}
+
+std::optional<Damage> find_total_loss(io::Disk& disk) {
+  // Each is written only after a segment, so these are looked for first.
+  const auto has = [&](const char* name) { return disk.size_of(name).value_or(std::nullopt); };
+  if (!has(kManifestName) && !has(kMarkName)) return std::nullopt;
+  const Result<std::vector<Segment>> segments = list_segments(disk);
+  if (!segments || !segments->empty()) return std::nullopt;
+  return Damage{"this folder",
+                "it has none of its segments left; if that was meant, delete the folder", true};
 }
 
 std::vector<BootId> unfollowed_boots(std::span<const Segment> history) {

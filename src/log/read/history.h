@@ -15,6 +15,9 @@ namespace leash::log {
 // The wall clock decides only the rest. What is missing before the first was deleted on purpose.
 Result<std::vector<Segment>> list_history(io::Disk& disk);
 
+// If the folder has no segment, and its manifest or its mark shows that it has had some.
+std::optional<Damage> find_total_loss(io::Disk& disk);
+
 // Those that no boot is known to follow.
 std::vector<BootId> unfollowed_boots(std::span<const Segment> history);
 

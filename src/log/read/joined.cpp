@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "base/try.h"
-#include "io/disk/posix_disk.h"
+#include "log/images/images.h"
 #include "log/segment.h"
 
 namespace leash::log {
@@ -14,7 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Each segment's name gains its folder's place among the parts, as a variant.
+constexpr std::string_view kMark = "~folder";
+
+// The name of each segment, clip and part of a ring gains its folder's place, as a variant.
 class JoinedDisk final : public io::Disk {
  public:
   explicit JoinedDisk(std::vector<std::unique_ptr<io::Disk>> parts) : parts_(std::move(parts)) {}
@@ -29,9 +30,11 @@ class JoinedDisk final : public io::Disk {
     std::map<std::string, std::uint64_t> all;
     for (int pass = 0; pass < 2; ++pass) {
       for (std::size_t part = 0; part < parts_.size(); ++part) {
-        for (const Segment& segment : TRY(list_segments(*parts_[part]))) {
-          all[fmt::format("{}{}{}.leashlog", fs::path(segment.name).stem().string(), kMark, part)] =
-              segment.bytes;
+        for (const io::FileInfo& file : TRY(parts_[part]->list())) {
+          const fs::path name = file.name;
+          const std::string kind = name.extension();
+          if (!parse_segment(file) && kind != kClipExtension && kind != kImageExtension) continue;
+          all[fmt::format("{}{}{}{}", name.stem().string(), kMark, part, kind)] = file.bytes;
         }
       }
     }
@@ -52,15 +55,21 @@ class JoinedDisk final : public io::Disk {
     return disk->read(own_name, offset, bytes);
   }
 
+  bool being_written(const std::string& name) override {
+    const auto [disk, own_name] = locate(name);
+    return disk->being_written(own_name);
+  }
+
+  [[nodiscard]] std::span<const std::unique_ptr<io::Disk>> parts() const { return parts_; }
+
  private:
   static constexpr std::string_view kOnlyReads = "joined logs can only be read";
-  static constexpr std::string_view kMark = "~folder";
 
   // A manifest is that of the first folder that has one.
   std::pair<io::Disk*, std::string> locate(const std::string& name) {
     if (const std::size_t mark = name.rfind(kMark); mark != std::string::npos) {
       return {parts_.at(std::stoul(name.substr(mark + kMark.size()))).get(),
-              name.substr(0, mark) + ".leashlog"};
+              name.substr(0, mark) + fs::path(name).extension().string()};
     }
     const auto has_it = [&](const auto& part) {
       return part->size_of(name).value_or(0).has_value();
@@ -74,53 +83,44 @@ class JoinedDisk final : public io::Disk {
 
 }  // namespace
 
-Result<std::vector<fs::path>> find_logs(const fs::path& dir) try {
-  std::set<fs::path> logs;
-  std::set<fs::path> met;
-  for (std::vector<fs::path> ahead{fs::canonical(dir)}; !ahead.empty();) {
-    const fs::path folder = std::move(ahead.back());
-    ahead.pop_back();
-    if (!met.insert(folder).second) continue;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-      const fs::path name = entry.path().filename();
-      if (parse_segment({name})) {
-        logs.insert(folder);
-      } else if (name != "lost+found" && (entry.is_symlink() || entry.is_directory())) {
-        // A link that leads nowhere is an error, as it may stand for a robot.
-        if (fs::path real = fs::canonical(entry.path()); fs::is_directory(real)) {
-          ahead.push_back(std::move(real));
-        }
-      }
-    }
-  }
-  return std::vector(logs.begin(), logs.end());
-} catch (const fs::filesystem_error& error) {
-  return fail("cannot read {}: {}", error.path1().string(), error.code().message());
-}
-
-Result<std::vector<JoinedLog>> join_logs(const std::vector<fs::path>& folders) {
-  std::vector<std::unique_ptr<io::Disk>> disks;
-  std::vector<std::size_t> group(folders.size());  // Each is named by its first folder.
+Result<std::vector<OpenLog>> join_logs(std::vector<OpenLog> logs) {
+  std::vector<std::size_t> group(logs.size());  // Each is named by its first folder.
   std::iota(group.begin(), group.end(), 0);
   std::map<BootId, std::size_t> first_with;
-  for (std::size_t i = 0; i < folders.size(); ++i) {
-    disks.push_back(TRY(io::open_disk(folders[i])));
-    for (const Segment& segment : TRY(list_segments(*disks.back()))) {
-      const std::size_t other = group[first_with.try_emplace(segment.boot, i).first->second];
+  for (std::size_t i = 0; i < logs.size(); ++i) {
+    const auto join_by = [&](BootId boot) {
+      const std::size_t other = group[first_with.try_emplace(boot, i).first->second];
       const std::size_t own = group[i];
       if (other != own) std::ranges::replace(group, std::max(own, other), std::min(own, other));
-    }
+    };
+    for (const Segment& segment : TRY(list_segments(*logs[i].disk))) join_by(segment.boot);
+    for (const ClipFile& clip : TRY(list_clips(*logs[i].disk))) join_by(clip.boot);
   }
+  std::vector<OpenLog> joined(logs.size());
   std::map<std::size_t, std::vector<std::unique_ptr<io::Disk>>> groups;
-  for (std::size_t i = 0; i < folders.size(); ++i) groups[group[i]].push_back(std::move(disks[i]));
-  std::vector<JoinedLog> logs;
-  logs.reserve(groups.size());
-  for (auto& [first, parts] : groups) {
-    logs.push_back({folders[first], parts.size() == 1
-                                        ? std::move(parts.front())
-                                        : std::make_unique<JoinedDisk>(std::move(parts))});
+  for (std::size_t i = 0; i < logs.size(); ++i) {
+    joined[group[i]].folders.push_back(logs[i].folders.front());
+    groups[group[i]].push_back(std::move(logs[i].disk));
   }
-  return logs;
+  for (auto& [first, parts] : groups) {
+    joined[first].disk = parts.size() == 1 ? std::move(parts.front())
+                                           : std::make_unique<JoinedDisk>(std::move(parts));
+  }
+  std::erase_if(joined, [](const OpenLog& one) { return !one.disk; });
+  return joined;
+}
+
+std::span<const std::unique_ptr<io::Disk>> parts_of(const io::Disk& disk) {
+  if (const auto* joined = dynamic_cast<const JoinedDisk*>(&disk)) return joined->parts();
+  return {};
+}
+
+std::string name_of(const OpenLog& log) {
+  if (log.folders.size() == 1) return log.folders.front();
+  std::string name;
+  for (std::size_t i = 0; i < log.folders.size(); ++i)
+    name += fmt::format("{}{} ({}{})", i > 0 ? " and " : "", log.folders[i].string(), kMark, i);
+  return name;
 }
 
 }  // namespace leash::log

@@ -1,23 +1,22 @@
 // A robot's own folder and its folder in an archive hold some of the same segments.
 #pragma once
 
-#include <filesystem>
 #include <memory>
+#include <span>
+#include <string>
 #include <vector>
 
-#include "io/disk/disk.h"
+#include "log/read/folders.h"
 
 namespace leash::log {
 
-// Every folder with segments in or under `dir`, through links too. Each has its real path.
-Result<std::vector<std::filesystem::path>> find_logs(const std::filesystem::path& dir);
-
-struct JoinedLog {
-  std::filesystem::path folder;    // The first of them.
-  std::unique_ptr<io::Disk> disk;  // For reading only.
-};
-
 // Folders that have a boot in common become one log, so that a reader gives each record once.
-Result<std::vector<JoinedLog>> join_logs(const std::vector<std::filesystem::path>& folders);
+Result<std::vector<OpenLog>> join_logs(std::vector<OpenLog> logs);
+
+// The folders that it joins. None for any other disk.
+std::span<const std::unique_ptr<io::Disk>> parts_of(const io::Disk& disk);
+
+// Its folder. If it has several, also how the names of their files are told apart.
+std::string name_of(const OpenLog& log);
 
 }  // namespace leash::log

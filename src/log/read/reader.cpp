@@ -75,7 +75,7 @@ void Reader::begin(const Segment& segment) {
     offsets_.clear();
     if (!segment_.name.empty()) {
       previous_file_ = segment_.name;
-      may_begin_late_ = false;
+      may_begin_late_ = segment.begins_folder;
     }
   }
   segment_ = segment;
@@ -182,10 +182,16 @@ void Reader::take(const Batch& batch) {
     ended_ |= record.has_end();
     visitor_.on_record(record);
   };
+  const bool in_mid_boot = boot_ == segment_.boot;
   enter_boot(batch);
   const bool excused = std::exchange(may_begin_late_, false) && batch.has_recap();
   if (batch.first_record() > next_record_) {
-    if (!excused) report_loss(batch.first_record(), batch.ticks_run());
+    if (!excused) {
+      report_loss(batch.first_record(), batch.ticks_run());
+    } else if (in_mid_boot && segment_.begins_folder) {
+      visitor_.on_cut_short();
+      visitor_.on_unknown(fmt::format("no folder has what came just before {}", segment_.name));
+    }
     const Recap& recap = batch.recap();
     for (int i = 0; i < recap.records_size(); ++i) {
       if (recap.numbers(i) >= next_record_) give(recap.records(i));

@@ -55,14 +55,17 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
       disk_is_out && crowded() &&
       std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
   log::Record& record = new_record(now);
-  if (!is_spare) return record;
+  if (is_spare) replace_spare(kind, record);
+  return record;
+}
+
+void LogFeed::replace_spare(log::Record::BodyCase kind, log::Record& record) {
   if (const log::Record* older = std::exchange(spares_[kind], &record)) {
     record.set_unlisted_since(older->has_unlisted_since() ? older->unlisted_since()
                                                           : older->tick());
     const auto place = std::find(records_.pointer_begin(), records_.pointer_end(), older);
     records_.DeleteSubrange(static_cast<int>(place - records_.pointer_begin()), 1);
   }
-  return record;
 }
 
 void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
@@ -87,9 +90,11 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
 }
 
 void LogFeed::note_track(Instant now, log::Track track, bool soon) {
+  if (closed_) return;
+  log::Record& record = new_record(now);
+  *record.mutable_track() = std::move(track);
   // While the disk is out, the room is for what explains a stop.
-  if (closed_ || records_.size() >= kCrowd / 2) return;
-  *new_record(now).mutable_track() = std::move(track);
+  if (records_.size() > kCrowd / 2) replace_spare(log::Record::kTrack, record);
   if (soon) due_ = std::min(due_, now + kNoteWithin);
 }
 

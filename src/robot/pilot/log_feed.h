@@ -65,6 +65,8 @@ class LogFeed {
   void hurry();
   void prompt(Instant now);
   log::Record& new_record(Instant now);
+  // The record takes the place of the last spare one of its kind, and says so.
+  void replace_spare(log::Record::BodyCase kind, log::Record& record);
   void add_refusals(Instant now);
   Duration wall_offset(Instant now);
   void set_anchor(log::Record& record, Instant now, Duration offset);

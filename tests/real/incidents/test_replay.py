@@ -71,6 +71,21 @@ def test_a_model_equals_its_own_log_and_another_stands_out(site, kind):
     assert all(row["failure"] for row in rows)
 
 
+def test_a_replay_names_the_damage_that_cost_it_frames(site):
+    model = Kserve(fussy(1, False))
+    site.server(model.url, slots=2)
+    robot = site.robot(log="keep_days = 1")
+    robot.drives(2).exit()
+    _, whole = replay(site, model.url, SMALL, robot.log)
+    [segment] = robot.log.glob("*.leashlog")
+    with segment.open("r+b") as file:
+        third = file.seek(segment.stat().st_size // 3)
+        file.write(b"?" * third)
+    done, rows = replay(site, model.url, SMALL, robot.log)
+    assert 0 < len(rows) < len(whole)
+    assert done.returncode == 1 and "skipped  damage" in done.stdout
+
+
 def test_frames_of_the_last_release_are_exported_but_not_replayed(site):
     log = next((ROOT / "tests/release-0.4.0").rglob("*.leashimg")).parent
     done, _ = replay(site, Kserve(fussy(1, False)).url, SMALL, log)
