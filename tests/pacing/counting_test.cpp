@@ -44,7 +44,7 @@ TEST(Bookings, AreCorrectedByIdleSlotsAndWaitingFrames) {
     robots = [{count = 30, frame_kb = 1}]
     servers = [{count = 1, slots = 30}])",
                                12);
-  EXPECT_GT(means.metres, 99);  // About 101 with the rule, and 92 without.
+  EXPECT_GT(means.metres, 102);
 }
 
 TEST(Bookings, SpendSpareSlotsOnDenserStrides) {

@@ -129,8 +129,8 @@ TEST_F(Sharing, ARelayThatLiesKeepsNoSiteFromWhatItIsOwed) {
   const SiteRelay& reserved = add({.name = "reserved", .planned_slots = 8, .reserved_slots = 8}, 8);
   const SiteRelay& plain = add({.name = "plain", .planned_slots = 10}, 10);
   start(20);
-  EXPECT_GT(mean_held(reserved), 0.8 * 8);
-  EXPECT_GT(mean_held(plain), 0.8 * 5);
+  EXPECT_GT(mean_held(reserved), 0.85 * 8);
+  EXPECT_GT(mean_held(plain), 0.85 * 5);
 }
 
 TEST_F(Sharing, DISABLED_ARelayThatLiesGetsNoMoreThanItsCap) {

@@ -117,6 +117,17 @@ def test_a_collision_of_two_robots_is_reconstructed_from_the_archive(rosbags, si
     run(rosbags / "rosbags-convert", "--src", "hit.mcap", "--dst", "converted", cwd=site.folder)
 
 
+def test_the_archive_lists_a_clip_as_its_robot_does_though_the_kill_came_early(site, archive):
+    robot = site.robot(setup=FACING, log=archive.line).drives()
+    robot.do("robot.mark('before the kill')")
+    assert wait_for(lambda: "frames from" in clips(site, robot.log), 20)
+    robot.kill()
+    robot.start(setup=FACING)
+    assert wait_for(lambda: "before the kill" in clips(site, archive.log_of(robot)), 40)
+    assert clips(site, archive.log_of(robot)) in clips(site, robot.log)
+    assert "cut short" in clips(site, archive.log_of(robot))
+
+
 def test_a_killed_robots_clip_reaches_the_archive_at_its_next_start(site, archive):
     robot = site.robot(setup=FACING, log=archive.line).drives()
     robot.do("robot.mark('before the kill')")
