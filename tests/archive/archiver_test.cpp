@@ -6,6 +6,7 @@
 #include <set>
 
 #include "archive/intake.h"
+#include "io/disk/posix_disk.h"
 #include "log/read/history.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
@@ -386,6 +387,25 @@ TEST(Archiving, FindsALossInTheCallThatFirstSendsItsOpenSegment) {
   log::rig::Drive(site.robot, {.boot = 6}).run(5s);
   ASSERT_TRUE(archiver.run(&site.link.emplace(site.archive)));
   EXPECT_EQ(segments_of(site.archive).size(), 5);
+}
+
+TEST(Archiving, SendsNoBlockThatAPowerCutCouldTakeBack) {
+  const log::rig::ScratchFolder folder;
+  const auto card = io::make_disk(folder.path()).value();
+  const std::string& bytes = five_boots().at(name_of(1));
+  const std::size_t half = bytes.size() / 2;
+  const auto file = card->create(name_of(1)).value();
+  ASSERT_TRUE(file->append(bytes.substr(0, half)) && file->sync());
+  ASSERT_TRUE(file->append(bytes.substr(half)));
+  Site site;
+  Archiver archiver(*card, BootId{1}, 24h);
+  const auto sent = [&] {
+    EXPECT_TRUE(archiver.run(&site.link.emplace(site.archive)));
+    return files_of(site.archive)[log::segment_name(1, BootId{1}, log::kOpenVariant)].size();
+  };
+  EXPECT_THAT(sent(), testing::AllOf(testing::Gt(0), testing::Le(half)));
+  ASSERT_TRUE(file->sync());
+  EXPECT_GT(sent(), half);
 }
 
 TEST(Archiving, ChecksCopiesInTheFirstCallOfABoot) {

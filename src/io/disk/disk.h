@@ -69,6 +69,8 @@ class Disk {
   virtual Result<std::uint64_t> free_bytes() = 0;
   // Whether a File is known to be open on it, in any process.
   virtual bool being_written(const std::string& /*name*/) { return false; }
+  // Where that File's bytes begin that a power cut could still take. None if there is no such File.
+  virtual std::optional<std::uint64_t> unsynced_from(const std::string& /*name*/) { return {}; }
   // Writes over the start of a file, which it makes if need be, and syncs nothing. It outlasts a
   // kill. It may fail with no word, and a power cut may undo or tear it.
   virtual void jot(const std::string& /*name*/, std::string_view /*bytes*/) {}

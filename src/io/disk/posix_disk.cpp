@@ -60,7 +60,7 @@ class PosixFile final : public File {
     file_.keep_from_children();
     struct flock sign {
       .l_type = F_WRLCK
-    };  // Only for being_written() to see.
+    };  // Only for readers to see. It covers all that has yet to be synced.
     ::fcntl(file_.number(), F_OFD_SETLK, &sign);
   }
   ~PosixFile() override {
@@ -85,6 +85,10 @@ class PosixFile final : public File {
 
   Result<> sync() override {
     if (TEMP_FAILURE_RETRY(::fdatasync(file_.number())) != 0) return cannot("sync", path_);
+    struct flock synced {
+      .l_type = F_UNLCK, .l_len = written_
+    };
+    if (written_ > 0) ::fcntl(file_.number(), F_OFD_SETLK, &synced);
     return check_in_place();
   }
 
@@ -216,12 +220,15 @@ class PosixDisk final : public Disk {
     return space.available;
   }
 
-  bool being_written(const std::string& name) override {
+  bool being_written(const std::string& name) override { return unsynced_from(name).has_value(); }
+
+  std::optional<std::uint64_t> unsynced_from(const std::string& name) override {
     const Descriptor file(folder_ / name, O_RDONLY);
     struct flock sign {
       .l_type = F_RDLCK
     };
-    return ::fcntl(file.number(), F_OFD_GETLK, &sign) == 0 && sign.l_type != F_UNLCK;
+    if (::fcntl(file.number(), F_OFD_GETLK, &sign) != 0 || sign.l_type == F_UNLCK) return {};
+    return sign.l_start;
   }
 
   void jot(const std::string& name, std::string_view bytes) override {

@@ -127,8 +127,9 @@ Extent read_reach(io::Disk& disk, const Segment& segment) {
 
 Result<std::uint64_t> read_intact_bytes(io::Disk& disk, const std::string& name,
                                         std::uint64_t from) {
+  const std::uint64_t synced = disk.unsynced_from(name).value_or(UINT64_MAX);
   BatchScanner scanner(disk, name, from);
-  while (scanner.next()) from = scanner.offset();
+  while (scanner.next() && scanner.offset() <= synced) from = scanner.offset();
   if (const std::optional<Error>& error = scanner.error()) return tl::unexpected(*error);
   return from;
 }

@@ -77,7 +77,8 @@ std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segme
 
 // As far as its last intact block. Reads only the end of the first file.
 Extent read_reach(io::Disk& disk, const Segment& segment);
-// Where a file's last intact block ends, if that is after `from`, where one did.
+// Where a file's last intact block ends, if that is after `from`, where one did. A block that its
+// writer has yet to sync does not count, since a power cut could take it back.
 Result<std::uint64_t> read_intact_bytes(io::Disk& disk, const std::string& name,
                                         std::uint64_t from = 0);
 
