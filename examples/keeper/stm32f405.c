@@ -5,7 +5,8 @@
  *   qemu-system-arm -M netduinoplus2 -display none -serial pty -kernel keeper.elf
  *
  * For a real board, set up its clocks, pins and baud rate, draw the boot id from its random number
- * generator, start its watchdog, and replace drive() and measure(). See docs/bases.md.
+ * generator, start its watchdog, replace drive() and measure(), and delete trace(), which waits for
+ * a serial port. See docs/bases.md.
  */
 #include "leash_keeper.h"
 
@@ -65,6 +66,7 @@ static void set_up(void) {
   REGISTER(0xE000E010) = 7;
   REGISTER(TIMER + 0x28) = TIMER_MHZ - 1;
   REGISTER(TIMER + 0x2C) = 0xFFFFFFFF;
+  REGISTER(TIMER + 0x14) = 1; /* A real timer takes its prescaler only at an update. */
   REGISTER(TIMER) = 1;
 }
 

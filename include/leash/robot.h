@@ -210,7 +210,7 @@ class Robot {
   // These two show every call that has returned, so a refusal shows at once.
   [[nodiscard]] TaskStatus task_status(TaskId task) const;
   [[nodiscard]] std::vector<OpenTask> tasks() const;  // The current one first.
-  // The log's id for this run of the robot. With a new one, all earlier orders have been lost.
+  // The log's id for this run of the robot. With a new one, all earlier tasks have been lost.
   [[nodiscard]] std::uint64_t boot() const noexcept;
   // `listener` hears once of each task's end, in order, on the same thread as on_answer()'s.
   void on_task_end(std::function<void(const TaskStatus&)> listener);

@@ -185,7 +185,7 @@ class Robot:
     def tasks(self) -> list[OpenTask]:
         """The current one first."""
     def boot(self) -> int:
-        """With a new one, all earlier orders have been lost."""
+        """With a new one, all earlier tasks have been lost."""
     def on_task_end(self, listener: Callable[[TaskStatus], object] | None) -> None:
         """`listener` hears once of each task's end, on a thread of its own."""
     def on_answer(self, listener: Callable[[Answer], object] | None) -> None:
