@@ -68,6 +68,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The bench test drove a held robot, and drove on old keys](bench-test-drives-without-leave.md) | fixed |
 | [The bench test printed a config that the base could not keep](bench-test-flatters-a-base.md) | fixed |
 | [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |
+| [The example firmware never loaded its timer's prescaler](example-firmware-clock-runs-fast.md) | fixed |
 | [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
 | [Two freezes of 25 ms in writes made a local stop take over 300 ms](two-short-freezes-draw-stop-out.md) | fixed |
 | [Two short stalls cost a tick if a base that obeys deadlines also stated a timeout](stated-timeout-lets-two-stalls-cost-a-tick.md) | fixed |
@@ -397,6 +398,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Retention deleted past a segment that it had to keep](rekeyed-retention-makes-gap.md) | fixed |
 | [Swapped boards still misled readers of an archive](spare-board-prune-false-damage.md) | fixed |
 | [The archive confirmed files that it had never synced](confirms-unsynced-copy.md) | fixed |
+| [The archive took a block that a power cut then took back](hung-card-spoils-archive-verdict.md) | fixed |
 | [The archive's default address failed without IPv6](archive-needs-ipv6.md) | fixed |
 | [The check for retiring a robot read only the archive](retire-check-passes-without-last-boot.md) | fixed |
 | [The documented check of a sound archive failed](archive-notes-break-verify.md) | fixed |
