@@ -168,8 +168,7 @@ void add_order(CLI::App& app) {
       add_verb("repeat", "Take an order to each site that lacks it", "9f04c1d2-7",
                [](const OrderFlags& f) { return f.caller.repeat(f.word, f.manner); });
   repeat.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
-  repeat.add_flag("--wait", flags->manner.wait,
-                  "Wait until those sites' robots obey, and name the rest");
+  repeat.add_flag("--wait", flags->manner.wait, "Wait until the robots obey, and name the rest");
 
   add_verb("list", "Show the orders in force", "--history", [](const OrderFlags& f) {
     return f.caller.list(f.history, f.manner);

@@ -185,6 +185,26 @@ TEST_F(Quorum, ShrinksOnlyByTheOperatorsWord) {
   EXPECT_TRUE(confirms());
 }
 
+TEST_F(Quorum, IsNotMadeWithARetiredRelayThatReturns) {
+  open_site({"a", "b", "c"});
+  const OrderOptions as_before = options_;
+  kill({"b"});
+  const wire::Kept its_disk = hosts_["b"].disk;
+  options_.retired = {"b"};
+  restart("a");
+  restart("c");
+  start_with("b", listed_, as_before);
+  ASSERT_TRUE(drives_at("c"));
+  board_.run_for(3s);
+  part({"c"}, {"a", "b"});
+  EXPECT_FALSE(confirms());
+  // Nor with what it remembers of c's promise from before it was retired.
+  hosts_["b"].disk = its_disk;
+  start_with("b", listed_, as_before);
+  EXPECT_FALSE(confirms());
+  EXPECT_TRUE(steers("c"));
+}
+
 TEST_F(Quorum, ConfirmsNothingWhileAMemberWouldNotWaitAfterAWipe) {
   open_site({"a", "b"});
   const auto is_blamed = testing::Contains(HasSubstr("[b] would steer through an order"));

@@ -47,7 +47,9 @@ void Members::merge(const wire::Members& told) {
     if (member == nullptr || member->has_spoken) continue;
     const Member before = *member;
     if (member->address.empty()) member->address = entry.address().substr(0, wire::kMaxNameBytes);
-    member->must_hear = std::max(member->must_hear, entry.must_hear());
+    // A promise shrinks when a relay is retired, and the smaller is always safe to go by.
+    if (entry.must_hear() > 0 && (member->must_hear == 0 || entry.must_hear() < member->must_hear))
+      member->must_hear = entry.must_hear();
     if (member->seeds.empty()) member->seeds = {entry.seeds().begin(), entry.seeds().end()};
     if (*member != before) count();
   }

@@ -30,7 +30,7 @@ class Members {
   void merge(const wire::Members& told);
   void set_seeds(std::vector<wire::Roster::Seed> seeds);
   void on_greeting(const std::string& name, const std::string& address, std::uint32_t must_hear);
-  // A retired relay counts for as long as it is heard, since it may steer.
+  // A retired relay has to save orders for as long as it is heard, since it may steer.
   void on_silence(const std::string& name);
   // Every address at which a relay runs has had time to answer.
   void on_all_dialled();
@@ -41,6 +41,7 @@ class Members {
   // its address.
   [[nodiscard]] const std::map<std::string, std::uint32_t>& others() const { return others_; }
   [[nodiscard]] std::size_t size() const { return others_.size() + 1; }
+  [[nodiscard]] bool is_retired(const std::string& name) const;
   // With this relay's own.
   [[nodiscard]] std::set<std::string> names() const;
   // Even with an empty disk, this relay would know from its config whether it is alone.
@@ -67,7 +68,6 @@ class Members {
   };
 
   Member* find_or_add(const std::string& name);
-  [[nodiscard]] bool is_retired(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> unexplained_hosts() const;
   void add_unmet_relays();
   [[nodiscard]] bool leads_to_another(const std::string& host) const;

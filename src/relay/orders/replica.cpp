@@ -397,14 +397,19 @@ bool Replica::wants_a_server() const {
 }
 
 Hearing Replica::count_echoes(Instant now) {
-  Hearing hearing{.members = static_cast<std::uint32_t>(members_.size())};
+  // No promise rests on a retired relay, or its silence would shrink that promise in secret.
+  const auto counts = [&](const std::string& name) {
+    return members_.others().contains(name) && !members_.is_retired(name);
+  };
+  Hearing hearing;
+  hearing.members += std::ranges::count_if(std::views::keys(members_.others()), counts);
   for (auto& [name, peer] : peers_) {
     if (peer.newest.sent > peer.counted.sent && version_of(peer.newest.mark.digest()) &&
         network_.is_cleared(peer.newest.link)) {
       peer.counted = peer.newest;
       has_peers_list_ = true;
     }
-    if (peer.counted.sent <= now - kEchoLasts || !members_.others().contains(name)) continue;
+    if (peer.counted.sent <= now - kEchoLasts || !counts(name)) continue;
     ++hearing.heard;
     const wire::OrderMark& theirs = peer.counted.mark;
     if (theirs.members() != 0 && theirs.members() != peer.members_taken &&
