@@ -69,13 +69,18 @@ void add_keys(CLI::App& app) {
                       "HOST:PORT where shared servers reach a relay; give two or three");
   command->add_option("--planned-slots", arguments->planned_slots,
                       "Of shared servers, at its peak. Sites divide a short pool by these");
-  const CLI::Range slots(0, wire::kMostSiteSlots);
+  // The parser would take 010 for octal.
+  const auto unpad = [](std::string& number) {
+    while (number.size() > 1 && number.starts_with('0')) number.erase(0, 1);
+    return std::string();
+  };
+  const CLI::Validator slots = CLI::Validator(unpad, "") & CLI::Range(0, wire::kMostSiteSlots);
   command
       ->add_option("--reserved-slots", arguments->reserved_slots,
                    "It gets these whenever it wants them")
-      ->check(slots);
+      ->transform(slots);
   command->add_option("--max-slots", arguments->max_slots, "It borrows no more than these")
-      ->check(slots);
+      ->transform(slots);
 
   command = add("revoke", "Refuse the keys issued so far to these nodes", " picker-7",
                 on_keyrings(keys::revoke));

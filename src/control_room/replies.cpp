@@ -76,16 +76,25 @@ struct Complaints {
   void name(const std::vector<std::string>& relays, std::string_view trouble) const {
     if (!relays.empty()) add({}, fmt::format("{}: {}", trouble, fmt::join(relays, ", ")));
   }
+  // One that names no site's address is given once, for all.
+  void add_warning(const Round& round, const std::string& warning) const {
+    const auto is_of = [&](const orders::Findings& one) {
+      return std::ranges::any_of(one.silent_seeds, [&](const std::string& address) {
+        return warning.find(address) != warning.npos;
+      });
+    };
+    if (is_of(site)) return add({}, warning);
+    if (std::ranges::none_of(round.sites, is_of) &&
+        std::ranges::count(reply.problems, warning) == 0)
+      reply.problems.push_back(warning);
+  }
   // False if no relay has answered.
   [[nodiscard]] bool check_reach(const Round& round) const {
     if (site.relays.empty()) {
       add(Reply::Outcome::kFailed,
           "no relay answered. Check the address, that the key is not revoked, and that the relays "
           "run a later release than 0.4.0");
-      // These may be of any site.
-      for (const std::string& warning : round.warnings) {
-        if (std::ranges::count(reply.problems, warning) == 0) reply.problems.push_back(warning);
-      }
+      for (const std::string& warning : round.warnings) add_warning(round, warning);
     }
     for (const std::string& trouble : site.troubles) add({}, trouble);
     return !site.relays.empty();

@@ -1,6 +1,8 @@
 // The signals that every deployed node obeys.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <csignal>
 #include <filesystem>
 #include <functional>
@@ -47,9 +49,11 @@ class Signals {
   static constexpr Duration kLookPeriod = 250ms;
 
   bool has_changed() {
-    std::error_code absent;
-    const auto written = std::filesystem::last_write_time(watched_, absent);
-    return std::exchange(written_, written) != written;
+    // Its mode and owner count too, since those may be why it was refused.
+    struct stat status {};
+    stat(watched_.c_str(), &status);
+    const std::pair changed(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+    return std::exchange(changed_, changed) != changed;
   }
 
   void look() {
@@ -76,7 +80,7 @@ class Signals {
   const std::function<Result<>()> reload_keys_;
   std::filesystem::path watched_;
   std::function<void()> on_change_;
-  std::filesystem::file_time_type written_;
+  std::pair<std::time_t, decltype(timespec::tv_nsec)> changed_;
   io::Timer looking_{loop_, [this] { look(); }};
   Outlet reader_{{}, "leash-keys"};
 };

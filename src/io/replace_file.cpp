@@ -19,6 +19,7 @@ constexpr std::string_view kDraftEnding = ".draft-XXXXXX";
 // A service must still be able to read a file that root has just changed for it.
 bool keep_access(int fd, const fs::path& old_file, Readers readers) {
   if (readers == Readers::kEveryone) return fchmod(fd, 0644) == 0;
+  if (readers == Readers::kGroup) return fchmod(fd, 0640) == 0;
   struct stat old {};
   if (stat(old_file.c_str(), &old) != 0) return true;
   return fchown(fd, old.st_uid, old.st_gid) == 0 && fchmod(fd, old.st_mode & 0660) == 0;
@@ -44,6 +45,9 @@ Result<> replace_file(const fs::path& given, std::string_view text, Readers read
   }
   const int cause = errno;
   unlink(draft.c_str());
+  // Under a new owner, the service that reads the file might be shut out.
+  if (struct stat old{}; cause == EPERM && stat(path.c_str(), &old) == 0 && old.st_uid != geteuid())
+    return failure(fmt::format("only root and its owner, user {}, can replace it", old.st_uid));
   return failure(std::strerror(cause));
 }
 

@@ -12,7 +12,7 @@
 namespace leash::io {
 
 // kAsBefore: a new file is its owner's alone. An old one keeps its owner and its group's rights.
-enum class Readers : std::uint8_t { kAsBefore, kEveryone };
+enum class Readers : std::uint8_t { kAsBefore, kGroup, kEveryone };
 
 Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers);
 

@@ -42,6 +42,11 @@ Result<> check_none_heard_behind(const Keyring& keyring,
     if (report.overflowed()) {
       return fail("the relay at {} has heard too many names to keep; add --force", relay);
     }
+    for (const std::string& replica : report.linked_replicas()) {
+      const Claim claim = TRY(parse_claim(replica));
+      if (claim.secret_id != newest && admit(keyring, claim))
+        latest[claim.node().name] = {0, claim};
+    }
     for (const KeysReport::Key& key : report.keys()) {
       const Claim claim = TRY(parse_claim(key.claim()));
       if (!admit(keyring, claim)) continue;
@@ -52,8 +57,9 @@ Result<> check_none_heard_behind(const Keyring& keyring,
   std::vector<std::string> behind;
   for (const auto& [name, last] : latest) {
     if (last.second.secret_id == newest) continue;
-    behind.push_back(fmt::format("{} {}{}", to_string(last.second.identity.role), name,
-                                 keyring.nodes.contains(name) ? "" : " (not in this keyring)"));
+    behind.push_back(fmt::format(
+        "{} {}{}", to_string(last.second.identity.role), name,
+        keyring.nodes.contains(last.second.identity.name) ? "" : " (not in this keyring)"));
   }
   // A relay that has restarted since such a node was last on cannot speak for it.
   std::vector<std::string> unheard;

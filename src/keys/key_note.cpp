@@ -50,7 +50,8 @@ Result<> check_not_superseded(const std::filesystem::path& key_file, const wire:
   if (key.generation >= newest) return {};
   return fail(
       "{} is an older copy: its generation is {}, and a relay has taken {}. Install the newest "
-      "key. If this one is from a new keyring, delete {} and restart",
+      "key. If a restored master has just issued this one, issue it once more. If it is from a new "
+      "keyring, delete {} and restart",
       key_file.string(), key.generation, newest, note.file().string());
 }
 

@@ -158,8 +158,10 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
   if (last == kMaxGeneration) {
     return fail("{} has used every generation; give the node another name", name);
   }
-  // A gap above `revoked` means that older keys still work, so none is left where none do.
-  identity.generation = node.issued > node.revoked ? std::max(last + 1, date) : last + 1;
+  // A gap above `revoked` means that older keys may work, so none is left where none do. But while
+  // the secret is replaced, `retire` asks for keys for nodes that a restored keyring never knew.
+  const bool may_have_a_key = node.issued > node.revoked || keyring.secrets.size() > 1;
+  identity.generation = may_have_a_key ? std::max(last + 1, date) : last + 1;
   node = {role,         weight,      secret_id(keyring.secrets.back()), identity.generation,
           node.revoked, node.sharing};
   return derive_key(keyring.secrets.back(), identity);

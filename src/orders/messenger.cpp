@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kRoundPeriod = 50ms;
 constexpr Duration kRedialAfter = 1s;
+constexpr int kTripsInAHandshake = 3;
 // For which a site's other relays are waited for, once one has answered.
 constexpr Duration kStragglersWait = 1500ms;
 constexpr Duration kUnaskedWait = 300ms;
@@ -119,6 +120,7 @@ void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer)
   const auto [site, line] = find(link);
   if (line == nullptr) return;
   line->name = peer.name;
+  line->slowness = std::min<Duration>((now - line->heard) / kTripsInAHandshake, 2s);
   line->heard = now;
   line->channel.emplace(network_, link);
   if (!done() && visits(*site)) ask(sites_.at(*site), *line);
@@ -182,7 +184,8 @@ void Messenger::on_timer(Instant now) {
     if (done() || !visits(name)) continue;
     for (auto& [address, line] : site.lines) {
       // A relay that has restarted no longer knows the link.
-      if (line.link == LinkId{} || (line.channel && now - line.heard > kRedialAfter)) {
+      if (line.link == LinkId{} ||
+          (line.channel && now - line.heard > kRedialAfter + line.slowness)) {
         dial(now, name, address, line);
       }
       if (line.channel) ask(site, line);

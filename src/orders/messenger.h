@@ -89,7 +89,8 @@ class Messenger final : public wire::Node {
     std::string name;
     LinkId link{};
     std::optional<wire::Channel> channel;
-    Instant heard;  // Or dialled.
+    Instant heard;        // Or dialled.
+    Duration slowness{};  // A round trip takes about so long at most.
     Book book;
     History history;
     std::optional<wire::OrderReport> report;  // The latest on this errand.

@@ -193,6 +193,17 @@ TEST_F(RosterWorld, TwoAddressesOfOneRelayShareOneLink) {
   EXPECT_LE(dials, settled + 8) << "it may look for a replacement, but seldom";
 }
 
+TEST_F(RosterWorld, ARobotSwitchesBetweenTwoAddressesAsOftenAsItMust) {
+  names["relay"] = {"1", "2"};
+  start({"relay"});
+  for (const char* address : {"1", "2", "1", "2"}) {
+    relays = {{address, {"a"}}};
+    run_for(1700ms);
+    EXPECT_TRUE(hears(address));
+    run_for(3s);
+  }
+}
+
 TEST_F(RosterWorld, ANodeThatHasItsLinksAsksNoNameServer) {
   names = {{"a", {"1"}}, {"b", {"2"}}};
   relays = {{"1", {"a"}}, {"2", {"b"}}};

@@ -99,6 +99,10 @@ RelayConfig read_relay_config(config::Table root) {
     root.refuse("address",
                 R"(must be where other nodes reach this relay, such as "10.0.0.7:7300")");
   }
+  if (options.address.size() > wire::kMaxNameBytes) {
+    root.refuse("address", fmt::format("may have at most {} bytes; give this host a shorter name",
+                                       wire::kMaxNameBytes));
+  }
   options.relays = read_addresses(root, "relays");
   options.max_wait = root.duration("max_wait_s", options.max_wait, {1, 3600});
   options.uplink = root.choice("uplink", options.uplink,

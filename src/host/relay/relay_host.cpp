@@ -85,7 +85,7 @@ std::future<std::vector<relay::TimelineEvent>> RelayHost::timeline(std::string r
 
 std::future<io::KeysReport> RelayHost::heard_keys() {
   return ask([this] {
-    io::KeysReport report = network_.heard_keys().report(now());
+    io::KeysReport report = network_.heard_keys();
     report.mutable_secret_ids()->Add(secret_ids_.begin(), secret_ids_.end());
     return report;
   });

@@ -50,7 +50,7 @@ void Dialler::try_again(LinkId link) {
   std::sort(addresses.begin(), addresses.end());  // A name server may give a new order each time.
   const std::size_t turn = dial.attempts++ % addresses.size();
   if (turn == 0) dial.patience.lengthen();
-  dial.retry.set(endpoint_.now() + dial.patience.wait());
+  dial.retry.set(endpoint_.now() + dial.wait());
   Address& address = addresses[turn];
   address.outlet = choose_outlet(dial);
   if (!take_address(address, link)) return;
@@ -72,6 +72,10 @@ void Dialler::try_again(LinkId link) {
 std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from, PacketKind kind,
                                                             std::string_view reply) {
   const auto link = by_address_.find(from);
+  if (link != by_address_.end()) {
+    Dial& slow = dials_.at(link->second);
+    slow.replies_are_late |= slow.patience.is_longest() && slow.awaited != kind;
+  }
   if (link == by_address_.end() || dials_.at(link->second).awaited != kind) {
     ++endpoint_.stats.refused_packets;
     return {};
@@ -92,7 +96,7 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   }
   if (answer.empty() || kind == PacketKind::kWelcome) return {};
   dial.awaited = kind == PacketKind::kCookie ? PacketKind::kGreeting : PacketKind::kWelcome;
-  dial.retry.set(endpoint_.now() + dial.patience.wait());
+  dial.retry.set(endpoint_.now() + dial.wait());
   dial.slowest_reply = std::max(dial.slowest_reply, endpoint_.now() - dial.sent);
   dial.sent = endpoint_.now();
   endpoint_.send(from.expedited_if(dial.expedited), answer);

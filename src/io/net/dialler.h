@@ -27,6 +27,7 @@ class Dialler {
 
  private:
   static constexpr Duration kLeastPatience = 150ms;
+  static constexpr Duration kPatienceOfALongPath = 2500ms;
 
   struct Dial {
     Dial(Loop& loop, std::string to, std::function<void()> on_retry)
@@ -40,6 +41,7 @@ class Dialler {
     Timer retry;
     // How long an attempt waits for each reply. It doubles once each address has been tried.
     Backoff patience{kLeastPatience, 1s};
+    bool replies_are_late = false;  // One has come for an attempt that had all of its patience.
     std::size_t attempts = 0;
     bool expedited = false;  // This attempt.
     std::optional<Address> address;
@@ -48,6 +50,10 @@ class Dialler {
     PacketKind awaited = PacketKind::kOther;
     Instant sent;
     Duration slowest_reply{};
+
+    [[nodiscard]] Duration wait() const {
+      return replies_are_late ? kPatienceOfALongPath : patience.wait();
+    }
   };
 
   // Attempts in a row that came to nothing. They outlast a Dial, since nodes soon give one up.

@@ -74,7 +74,14 @@ class SecureNetwork::Links final : public wire::Sessions {
   KeyRenewal& renewal() { return renewal_; }
   ListExchange& lists() { return lists_; }
   [[nodiscard]] const HeardWithdrawals& withdrawn() const { return endpoint_.heard; }
-  [[nodiscard]] const HeardKeys& heard_keys() const { return heard_keys_; }
+  [[nodiscard]] KeysReport heard_keys() const {
+    KeysReport report = heard_keys_.report(endpoint_.now());
+    for (const auto& [id, link] : links_) {
+      if (link.up && !link.dialler.replica.empty())
+        report.add_linked_replicas(to_string(link.dialler));
+    }
+    return report;
+  }
 
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
@@ -512,7 +519,7 @@ void SecureNetwork::keep_withdrawals_beside(std::filesystem::path key_file, Warn
 Result<> SecureNetwork::check_not_withdrawn(const Claim& claim) const {
   return links_->withdrawn().check(claim);
 }
-const HeardKeys& SecureNetwork::heard_keys() const { return links_->heard_keys(); }
+KeysReport SecureNetwork::heard_keys() const { return links_->heard_keys(); }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {

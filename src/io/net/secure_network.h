@@ -16,7 +16,7 @@
 
 namespace leash::io {
 
-class HeardKeys;
+class KeysReport;
 
 struct RelayKeys {
   std::string name;
@@ -82,7 +82,7 @@ class SecureNetwork final : public wire::Network {
   // For a holder of the keyring. Refuses a key that another's keyring has withdrawn.
   [[nodiscard]] Result<> check_not_withdrawn(const Claim& claim) const;
   // With which robots and servers have come to this relay.
-  [[nodiscard]] const HeardKeys& heard_keys() const;
+  [[nodiscard]] KeysReport heard_keys() const;
 
   [[nodiscard]] NetworkStats stats() const;
 

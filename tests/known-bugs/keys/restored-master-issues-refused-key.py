@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """A server joined after the master's backup, and its key was once replaced. The master is restored,
-and the secret is replaced, with a new key for that server as `retire` advises. The server must take
-that key. The control restores nothing."""
+and issues that server a new key, which the server must take. The control restores nothing."""
 import shutil
 import time
 
@@ -24,9 +23,6 @@ if not CONTROL:
     for note in folder.glob("master/keyring.toml.*"):
         note.unlink()
 time.sleep(2)
-site.keys("rotate")
-shutil.copy(folder / "master/keyring.toml", folder)
-reload(site, site.relays[0])
 issued = site.keys("issue", "server-1", "--role", "server").strip()
 reload(site, server, "started")
 refused = "kept the old keys" in site.said("server-1")

@@ -1,6 +1,7 @@
 """Where an order may have been missed, no answer says otherwise."""
 import re
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import LEASH, get, now, wait_for
@@ -175,3 +176,12 @@ def test_a_relay_that_has_moved_to_another_cluster_brings_no_orders(site):
     site.keys("site", "--name", "york", "--relay", *site.dialled, "--planned-slots", 1)
     done = site.leash("relay", "relay-0.toml", "--check")
     assert done.returncode == 2 and "relay-0.orders" in done.stderr, done
+
+
+def test_a_hold_crosses_a_round_trip_of_over_a_second(make_site):
+    site = make_site(proxied=True)
+    line = site.proxies[0]
+    desk = Desk(site)
+    desk.ids()
+    line.deliver = lambda *sent: threading.Timer(1.1, line.front.sendto, sent).start()
+    desk.give("hold", "--all", "--timeout", 40)
