@@ -161,6 +161,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Taking orders by VDA 5050](vda5050.md) | current |
 | [Tasks on the robot](tasks.md) | current |
 | [Tasks that a dispatcher can trust, holds and sign-offs](tasks-for-a-dispatcher.md) | current |
+| [What no relay can know](what-no-relay-can-know.md) | current |
 | [What outlasts a restart](restraints.md) | current |
 | [When a relay may steer](quorum.md) | current |
 | [Which ROS message is an order](ros-orders.md) | replaced by [ros-orders-by-name.md](ros-orders-by-name.md), but for the order of the robot's own nodes |

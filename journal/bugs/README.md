@@ -197,18 +197,21 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A restored master issued a key that its node refused](restored-master-issues-refused-key.md) | open |
 | [A cut keyring of 0.1.0 readmitted a revoked node, on a relay with no notes](cut-keyring-without-notes.md) | fixed |
 | [A failed `issue` counted as a new key](failed-issue-counts-as-new-key.md) | fixed |
 | [A handshake under way survived `retire`](retire-misses-dial-under-way.md) | fixed |
 | [A killed `leash keys` left drafts that hold secrets](killed-keys-leaves-drafts.md) | fixed |
 | [A node that shared a relay's name never used that relay](same-name-as-relay.md) | fixed |
 | [A note of a revocation that could not be written was never written](unwritten-note-is-never-retried.md) | fixed |
+| [A pool's key was not read again after `chmod`](pool-key-not-reread-after-chmod.md) | fixed |
 | [A relay that knew nothing vouched for keys, and for a retirement](silence-taken-for-consent.md) | fixed |
 | [A relay that was restored whole took a revoked key](relay-without-notes-takes-older-keyring.md) | fixed |
 | [A relay's pause and a restart gave a false doubled key](false-key-doubled.md) | fixed |
 | [A reload ended a node that was still starting](early-reload-ends-node.md) | fixed |
 | [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
 | [A restored relay took an order from a revoked operator](restored-relay-obeys-revoked-operator.md) | fixed |
+| [A second administrator was not told why `revoke` failed](keyrings-group-cannot-revoke.md) | fixed |
 | [A wildcard or a common name passed for the broker's address](wildcard-certificate-passes-for-address.md) | fixed |
 | [After the master was restored whole, `retire` locked out a newer node](whole-restore-locks-out-newer-node.md) | fixed |
 | [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
@@ -222,9 +225,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Servers that shared a key pushed each other off in silence](two-servers-one-key.md) | fixed |
 | [Status and a watcher disagreed about revoked robots](revoked-two-verdicts.md) | fixed |
 | [Under the packaged service, a robot could not note its key](unit-cannot-note-taken-key.md) | fixed |
+| [`--reserved-slots 010` reserved eight](padded-reserve-read-as-octal.md) | fixed |
 | [`key_doubled` stood for an hour after both robots had signed off](key-doubled-outlasts-sign-off.md) | fixed |
 | [`leash keys` forgot its own last revocation](revoke-is-not-noted.md) | fixed |
 | [`leash keys` told the operator to update relays only](keys-advice-omits-archive.md) | fixed |
+| [`retire` locked out linked replicas](retire-locks-out-linked-replicas.md) | fixed |
 | [`revoke --keep-newest` left an older key at a restored site](keep-newest-leaves-older-key.md) | fixed |
 | [`revoke` reported success on a restored keyring, and the robot drove on](revoke-misses-after-restore.md) | fixed |
 | [reload_key() failed after a change of directory](reload-key-after-chdir.md) | fixed |
@@ -493,12 +498,15 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay whose port was blocked passed for well](new-port-hides-cut-off-relay.md) | fixed |
 | [A short, slow waypoint path never drove](slow-short-path-stands.md) | fixed |
 | [A speed limit that jittered at 5 Hz stopped the robot every two seconds](slow-jitter-stops-robot.md) | fixed |
+| [A switch back to IPv6 took 4 s](switch-to-ipv6-takes-four-seconds.md) | fixed |
 | [A window missed a loss in a boot's last segment](window-misses-loss-behind-lost-anchor.md) | fixed |
 | [A window over a lost stretch passed as sound](window-misses-loss.md) | fixed |
 | [A zero-padded IPv4 address was read as octal](padded-address-read-as-octal.md) | fixed |
 | [Addresses of long-gone relays crowded out the live one](dead-addresses-delay-redial.md) | fixed |
 | [Large frames came too late on a long path with a short queue](large-frames-late-on-long-path.md) | fixed |
 | [Loss that came in short runs throttled the link to a server](brief-losses-throttle-a-server.md) | fixed |
+| [No hold crossed a round trip of 1.1 s](long-path-never-shakes-hands.md) | fixed |
+| [No node learnt a relay's long address](long-address-is-never-learnt.md) | fixed |
 | [On a round trip of over 300 ms, a robot could never link](long-path-never-links.md) | fixed |
 | [Only one address of a name was ever used](one-name-for-all-relays.md) | fixed |
 | [Parts stand robots that bursts would have driven](narrowed-window-outlasts-fault.md) | fixed |
@@ -555,6 +563,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
+| [A log's group could not copy it after an order](group-cannot-copy-log-after-order.md) | fixed |
 | [A long `orderId` gave all its tasks one name](long-order-id-names-tasks-alike.md) | fixed |
 | [A lost position was logged as the fleet manager's limit](lost-position-blames-fleet-manager.md) | fixed |
 | [A model order stranded a site that lacked the version](model-order-strands-a-site.md) | fixed |
@@ -594,6 +603,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restored backup made the limit zero](restore-zeroes-limit.md) | fixed |
 | [A restored relay obeyed a revoked operator](revoked-key-lifts-hold-after-restore.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
+| [A retired relay that returned let another steer through a hold](returned-retiree-frees-cut-off-relay.md) | fixed |
 | [A robot that moved ignored its new site's limit](moved-robot-ignores-sites-limit.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that only passed a held area stayed held](passing-robot-is-held-outside-area.md) | fixed |
