@@ -582,11 +582,11 @@ TEST(FollowingCheck, ARobotMayBounceBackFromEachBlockedStart) {
     bench.drive.bias = -0.4;
     bench.run(0, 300ms);
     bench.drive.bias = 0;
-    bench.run(0, 4s);
+    bench.run(0, 1600ms);
+    bench.drive.bias = 0.05;  // It rolls those 12 cm again, up to what blocks it.
+    bench.run(0, 2400ms);
+    bench.drive.bias = 0;
     ASSERT_FALSE(bench.fault());
-    bench.drive.gain = 1;  // It drives those 12 cm again, up to what blocks it.
-    bench.run(0.5, 500ms);
-    bench.drive.gain = 0;
   }
 }
 

@@ -133,21 +133,23 @@ void FollowingCheck::judge(const Steps& steps, bool unbroken) {
   for (std::size_t way = 0; way < steps.size(); ++way) {
     const Step& step = steps[way];
     behind |= shortfall_[way].add(step);
-    rebounds_[way] += std::max(step.distance_over(), 0.0);
+    rebounds_[way].net += step.speed * step.seconds;
+    rebounds_[way].distance += std::max(step.distance_over(), 0.0);
     if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
       overran_ |= blames_the_base(excess.since, step, rebounds_[way]);
       // While there are no commands, the guard already waits for rest.
       if (unbroken) held_until_ = measured + kHold;
       excess.sum = 0;
     }
-    if (step.low > 0 && step.speed > step.noise && !astray(measured)) lunged_at_ = kNever;
+    if (step.low > 0 && step.speed > step.noise && !astray(measured)) has_followed_ = true;
     still &= step.speed <= step.noise;
   }
   if (behind) held_until_ = measured + kHold;
   if (still) still_at_ = measured;
   if (still && behind) {
     blocked_at_ = measured;
-    rebounds_ = {};
+    if (std::exchange(has_followed_, false)) rebounds_ = {};
+    for (Rebound& rebound : rebounds_) rebound = {.net = rebound.net, .crept = rebound.net};
   }
 }
 
@@ -157,12 +159,11 @@ bool FollowingCheck::unwatched() const {
 
 bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
 
-bool FollowingCheck::blames_the_base(Instant since, const Step& step, double rebound) {
+bool FollowingCheck::blames_the_base(Instant since, const Step& step, const Rebound& rebound) {
   // A base that acts late seems blocked, and then makes its run. One short run may be a bump or a
-  // bounce. But a robot that has bounced is free, so it follows before it can bounce again.
+  // bounce. But what really blocks a robot does so at the same place each time.
   if (blocked_at_ >= since - kHold) {
-    lunged_at_ = std::min(lunged_at_, step.at);
-    return rebound > step.noise * kBounceS || lunged_at_ < blocked_at_;
+    return rebound.distance > step.noise * kBounceS || rebound.crept > step.noise * kSlackS;
   }
   // A robot that is pushed while it stands says nothing of its brakes either.
   return driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);

@@ -81,12 +81,18 @@ class FollowingCheck {
     Instant since;
     bool add(const Step& step);
   };
+  // One direction, for a base that has stood though it was told to move.
+  struct Rebound {
+    double distance = 0;  // Beyond the band, since it last stood so.
+    double net = 0;       // From where it first stood so, with no command followed since.
+    double crept = 0;     // What that was when it last stood so.
+  };
 
   [[nodiscard]] std::optional<Span> commands_before(Instant time) const;
   [[nodiscard]] Steps steps_of(Instant measured, StopTimer::Speeds speeds, const Span& told) const;
   bool is_lone_leap(const Steps& steps);
   void judge(const Steps& steps, bool unbroken);
-  bool blames_the_base(Instant since, const Step& step, double rebound);
+  bool blames_the_base(Instant since, const Step& step, const Rebound& rebound);
 
   OdometryTolerance tolerance_;
   OdometryGate gate_;
@@ -95,8 +101,7 @@ class FollowingCheck {
   std::size_t next_ = 0;
   std::array<Excess, 4> excess_{};  // In the order of Steps.
   std::array<Shortfall, 4> shortfall_{};
-  // Distance beyond the band, since the base last stood though it was told to move.
-  std::array<double, 4> rebounds_{};
+  std::array<Rebound, 4> rebounds_{};
   std::optional<Instant> measured_at_;
   Span last_told_;                            // That the last reading was judged by.
   Span before_gap_;                           // The same, before the last gap in the readings,
@@ -105,7 +110,7 @@ class FollowingCheck {
   Instant still_at_ = Instant::min();         // The last reading of rest.
   Instant blocked_at_ = Instant::min();       // The last of those that should have shown motion.
   Instant leapt_at_ = Instant::min();         // The last that was too fast all by itself.
-  Instant lunged_at_ = kNever;  // The first run after a blocked start, since it last followed.
+  bool has_followed_ = true;                  // A command, since it was last blocked.
   Instant held_until_ = Instant::min();
   bool overran_ = false;
   std::optional<std::int64_t> unwatched_commands_;  // Those that moved it. None before any reading.
