@@ -345,6 +345,27 @@ TEST(Waypoints, AFewNoisyOnesShowOnlyABendThatIsThere) {
   EXPECT_EQ(count_noisy(corner, 5, 0.25, 0.01, bends), 1000);
 }
 
+TEST(Waypoints, FewOrSparseOnesHideNoTightTurnAndNoStop) {
+  const auto circle = [](double radius_m, double speed) -> Path {
+    return [=](double time_s) {
+      return Place(0, radius_m) + std::polar(radius_m, speed * time_s / radius_m - M_PI / 2);
+    };
+  };
+  const auto is_tight = [](double apart_s) {
+    return [=](auto& path) {
+      const Steering bend = bend_of(path, apart_s, {9, 1});
+      return std::abs(bend.angular_rad_s) > 1.25 * bend.linear_m_s;
+    };
+  };
+  EXPECT_GE(count_noisy(circle(0.3, 0.12), 5, 0.25, 0.003, is_tight(0.25)), 930);
+  EXPECT_EQ(count_noisy(circle(0.4, 0.9), 8, 0.5, 0.001, is_tight(0.5)), 1000);
+  const Path stops = [](double time_s) { return -0.25 * std::min(time_s, 1.2); };
+  const auto sets_off = [](auto& path) {
+    return pursue(path, 0.4, 3, 0.1, {1.5, 1}, 0.1)[2].linear_m_s > 0;
+  };
+  EXPECT_LE(count_noisy(stops, 5, 0.4, 0.02, sets_off), 10);
+}
+
 TEST(Waypoints, ASlowPathIsNotTakenForAWait) {
   for (const Loop& loop : loops()) {
     const Path line = [](double along) { return along; };

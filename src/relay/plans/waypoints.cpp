@@ -30,6 +30,8 @@ constexpr double kStoppingMS = 0.05;
 constexpr std::size_t kLeastToSmooth = 7;
 // Noise seldom bends a path by over so many times its roughness.
 constexpr double kBendInRoughness = 2;
+// Between few or sparse waypoints, the path's own shape looks rough.
+constexpr double kMostNoiseM = 0.06;
 
 // How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
 double roughness_m(std::span<const Place> waypoints) {
@@ -47,7 +49,7 @@ double roughness_m(std::span<const Place> waypoints) {
 // How far noise may seem to move or bend the path. A short path's corner must not pass for it.
 double noise_of(std::span<const Place> waypoints) {
   const double noise_m = kBendInRoughness * roughness_m(waypoints);
-  return waypoints.size() < kLeastToSmooth ? std::min(noise_m, 3 * kStillM) : noise_m;
+  return std::min(noise_m, kMostNoiseM * (waypoints.size() < kLeastToSmooth ? 1 : 4));
 }
 
 // Past its end, the path goes on along its last leg.
@@ -82,7 +84,12 @@ bool stops_within(std::span<const Place> waypoints, double apart_s, double metre
   }
   const double stopping_m = std::max(longest_m / 4, kStoppingMS * apart_s);
   const auto all = static_cast<double>(waypoints.size());
-  const double noise_m = waypoints.size() < kLeastToSmooth ? 0 : noise_of(waypoints);
+  const double noise_m = noise_of(waypoints);
+  if (waypoints.size() < kLeastToSmooth) {
+    // It has no legs to spare. In doubt, a robot does not set off round a circle.
+    const double doubt_m = waypoints.back().real() < kStillM ? noise_m : 0;
+    return std::abs(waypoints.back() - place_at(waypoints, all - 1)) < stopping_m + doubt_m;
+  }
   const double legs = std::min(std::max(std::floor(noise_m / stopping_m), 1.0), all);
   return std::abs(waypoints.back() - place_at(waypoints, all - legs)) < legs * stopping_m;
 }
@@ -114,7 +121,7 @@ double wait_s(std::span<const Place> waypoints, double apart_s, double rough_m) 
 Steering winding_of(std::span<const Place> waypoints, double apart_s, double over_s) {
   constexpr int kChords = 8;
   const double chord_s = over_s / kChords;
-  const double least_m = std::max(kStillM, roughness_m(waypoints));
+  const double least_m = std::clamp(roughness_m(waypoints), kStillM, kMostNoiseM);
   Steering mean;
   Place last;
   for (int i = 0; i < kChords; ++i) {
@@ -185,7 +192,10 @@ Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turni
   const Place second = place_at(waypoints, 2 * half_s / apart_s) - first;
   const double turn = std::arg(second * std::conj(first));
   const double aside_m = std::abs(turn) * std::min(std::abs(first), std::abs(second));
-  if (aside_m < std::max(kStillM / 2, noise_of(waypoints)) || first.real() < 0 ||
+  // A short path says little of its noise, so that excuses only one which also ends straight ahead.
+  const bool may_be_noise = waypoints.size() >= kLeastToSmooth ||
+                            std::abs(waypoints.back().imag()) < roughness_m(waypoints);
+  if (aside_m < std::max(kStillM / 2, may_be_noise ? noise_of(waypoints) : 0) || first.real() < 0 ||
       stops_within(waypoints, apart_s, turning.min_radius_m)) {
     return {};
   }
