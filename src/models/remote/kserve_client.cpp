@@ -124,6 +124,7 @@ class KserveClient final : public Client {
                                      refusal(metadata).value().message),
                      .failure = failure_in(metadata).value_or(server::Failure::kError)};
       }
+      if (metadata.result() != http::status::ok) return reply;
       is_ensemble_ = kserve::is_ensemble(metadata.body());
     }
     if (!*is_ensemble_) return reply;
@@ -138,7 +139,7 @@ class KserveClient final : public Client {
              "\"version\" to model.cannot_name")};
   }
 
-  // Any other refusal is for good: a gateway may serve no metadata.
+  // Any other refusal holds up no reply, since a gateway may serve no metadata.
   static bool may_pass(http::status status) {
     using enum http::status;
     return status == request_timeout || status == too_many_requests ||

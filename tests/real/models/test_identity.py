@@ -225,6 +225,20 @@ def test_no_version_is_believed_while_the_metadata_cannot_be_had(site, trouble):
     site.robot().drives()
 
 
+def test_a_refusal_of_the_metadata_is_not_remembered(site):
+    class Reloading(Handler):
+        def do_GET(self):
+            status = 200 if self.path.endswith("/ready") else next(statuses, 200)
+            self.reply(status, {"platform": "ensemble"} if status == 200 else {})
+
+    statuses = iter([400])
+    model = Kserve(lambda _: {"actions": steady(0.5)})
+    model.http.RequestHandlerClass = Reloading
+    server = site.server(model.url)
+    site.robot()
+    assert says(site, server, "is an ensemble")
+
+
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     model = Kserve(slow(0.05, steady(0.5)), version="nav-7")
     site.server(model.url, SMALL + 'version = "mine"')
