@@ -8,6 +8,6 @@ Area: lab. Status: fixed.
 
 **Cause.** Every share near zero was taken for lateness.
 
-**Fix.** The answer names each such version, and then blames no speed.
+**Fix.** The answer names each such version, and then blames no speed. Nor does it beside an order, which it remarks on.
 
 **Test.** `Capacity.NamesAPinThatNoServerHasAndBlamesNoSpeed`.

@@ -9,8 +9,10 @@ fault had killed. The page never showed the hold, and gave the earlier fault a f
 
 **Cause.** Reports knew no orders, and a spell took every stand that touched it.
 
-**Fix.** Orders are marked, and are suspects as faults are. A stand that begins and ends with one suspect counts only
-for that one's spell.
+**Fix.** Orders are marked, and the time that a robot's own log has under a hold is no lapse. A stand that begins and
+ends with one fault counts only for that one's spell. A first attempt fitted stands to orders by their times. Another
+model showed that an order which reached nobody then hid the death of all relays, and that two holds in a row fitted
+nothing.
 
-**Test.** `FaultCosts.NeitherAHoldNorADeadRobotIsChargedToALaterSpell`, and
+**Test.** `FaultCosts.NeitherAHoldNorADeadRobotIsChargedToALaterSpell`, `AnOrderThatNeverArrivedExcusesNoStand`, and
 `test_a_report_marks_orders_and_gives_a_lasting_fault_its_own_end` in a browser.

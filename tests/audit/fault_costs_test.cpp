@@ -196,6 +196,8 @@ TEST(FaultCosts, NeitherAHoldNorADeadRobotIsChargedToALaterSpell) {
   const std::string relay = fault("kill", "relays:steering", "at_s = 12, for_s = 3");
   for (const std::string& text :
        {small(relay) + "\norders = {at_s = 10, for_s = 10, verb = 'hold'}",
+        small(relay) + "\norders = [{at_s = 6, for_s = 8, verb = 'hold'}, {at_s = 13, for_s = 4, "
+                       "verb = 'hold'}]",
         small(fault("kill", "pickers:0", "at_s = 5") + relay)}) {
     const Report report = run_text(text, Twins::kNone);
     EXPECT_GT(report.metres, 10);
@@ -203,6 +205,14 @@ TEST(FaultCosts, NeitherAHoldNorADeadRobotIsChargedToALaterSpell) {
     EXPECT_LT(report.faults.back().longest_lapse, 2s) << text;
     EXPECT_EQ(report.failovers.at(0).robots_stopped, 0) << text;
   }
+}
+
+TEST(FaultCosts, AnOrderThatNeverArrivedExcusesNoStand) {
+  const Report report = run_text(
+      small(fault("kill", "relays", "at_s = 8")) + "\norders = {at_s = 9.3, verb = 'hold'}",
+      Twins::kNone);
+  EXPECT_GT(report.spells.at(0).longest_lapse, 14s);
+  EXPECT_EQ(report.failovers.at(0).robots_stopped, 2);
 }
 
 TEST(Reports, TellOfOrdersAndOfWhatTheRunLeftUndone) {

@@ -131,6 +131,7 @@ TEST(Latencies, AreRefusedIfTheTableHasAnotherReading) {
            {"step,time,timeout_ms\n1,350 ms,5000\n", "--column with one of"},
            {"latency_ms,count\n25,0\n350,190\n", "\"count\" says that a row is not one call"},
            {"Percentile;ms\n50;300\n99;900\n", "a row is not one call"},
+           {"stat,ms\n50%,300\n99%,900\n", "a row is not one call"},
            {"330,5 ms\n331,5 ms\n", "If the comma is a decimal mark"},
            {"gpu,ms\nA100,150\nH100,140\nP100,380\nP40,440\n", ":4: \"P100\" reads like a summary"},
            {"batch,ms\n1,207\n2,205\n3,208\n", "head it batch_size"}}) {

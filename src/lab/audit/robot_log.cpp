@@ -29,6 +29,9 @@ class Collector final : public log::RowVisitor {
       boot().cuts.insert(record.tick());
     } else if (record.has_attached()) {
       boot().relays.emplace_back(record.tick(), record.attached().relay());
+    } else if (record.has_orders()) {
+      const auto holds = [](const log::Orders::Order& order) { return order.what() == "hold"; };
+      boot().held.emplace_back(record.tick(), std::ranges::any_of(record.orders().orders(), holds));
     } else if (record.has_end()) {
       boot().ended = record.tick();
     }

@@ -47,6 +47,7 @@ struct LoggedBoot {
   std::map<Tick, Tick> skipped;             // From the first tick to the end of each freeze.
   std::set<Tick> cuts;                      // On which a full brake began.
   std::vector<std::pair<Tick, std::string>> relays;  // Each attachment.
+  std::vector<std::pair<Tick, bool>> held;  // By an operator, at each change of its orders.
   // That schedules allow: before which tick, for which frame, and at which two speeds.
   std::set<std::tuple<Tick, FrameNumber, std::int32_t, std::int32_t>> renewals;
   Tick ticks_run = 0;

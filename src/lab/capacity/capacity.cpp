@@ -220,6 +220,12 @@ std::vector<std::string> remarks_on(const Answer& answer) {
         "model_version.",
         version));
   }
+  if (!question.fleet.orders.empty()) {
+    remarks.emplace_back(
+        "A robot that one of the scenario's [[orders]] stops counts as wanting a plan, whatever "
+        "the "
+        "pool.");
+  }
   if (own_expiries(question.fleet).size() > 1) {
     remarks.emplace_back(
         "Each answer gives every group the same expiry; for their mix, use leash sim.");

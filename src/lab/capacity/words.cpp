@@ -46,7 +46,7 @@ std::string servers_in(const Outcome& outcome) {
 std::string verdict_on(const AtExpiry& at, double wanted, const lab::Scenario& fleet) {
   const std::string share = fmt::format("{:g}%", 100 * wanted);
   const std::string most = percent(at.most_share);
-  if (at.fewest.servers == 0 && !unserved_pins(fleet).empty()) {
+  if (at.fewest.servers == 0 && !(unserved_pins(fleet).empty() && fleet.orders.empty())) {
     return fmt::format("  No pool of these servers gives {}. The most is {}.\n", share, most);
   }
   if (at.fewest.servers == 0) {

@@ -165,7 +165,7 @@ void add_details(const audit::Report& report, Json& json) {
   }
   json["orders"] = Json::array();
   for (const audit::FaultMark& order : report.orders) {
-    json["orders"].emplace_back(of(order))["without_lease_max_ms"] = to_ms(order.longest_lapse);
+    json["orders"].push_back(of(order));
   }
   json["spells"] = Json::array();
   for (const audit::SpellMark& spell : report.spells) {

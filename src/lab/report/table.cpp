@@ -89,8 +89,8 @@ void add_media(const audit::Report& report, std::vector<std::string>& remarks) {
     const auto& [name, ride] = *std::ranges::min_element(
         report.places, {}, [](const auto& place) { return place.second.fresh_share; });
     remarks.push_back(fmt::format(
-        "At the worst served place, {}, robots had a plan for {} of the time that they wanted one.",
-        name, percent(ride.fresh_share)));
+        "At the worst served place, {}, robots had a plan for {} of their ticks on trips.", name,
+        percent(ride.fresh_share)));
   }
   for (const std::string& caveat : report.media.caveats) remarks.push_back(caveat + '.');
 }

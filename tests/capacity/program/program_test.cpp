@@ -226,6 +226,11 @@ TEST_F(Capacity, NamesAPinThatNoServerHasAndBlamesNoSpeed) {
               AllOf(HasSubstr("No server has nav-1"), Not(HasSubstr("a faster model"))));
 }
 
+TEST_F(Capacity, BlamesNoSpeedForAnOrder) {
+  EXPECT_THAT(run("capacity " + file("fleet.toml", kFewRobots + "orders = {verb = 'hold'}")),
+              AllOf(HasSubstr("[[orders]]"), Not(HasSubstr("a faster model"))));
+}
+
 TEST_F(Capacity, LeavesNoFilesBehindWhenKilled) {
   const fs::path scratch = folder / "scratch";
   fs::create_directory(scratch);

@@ -54,12 +54,6 @@ FaultCosts::FaultCosts(const lab::Scenario& scenario)
     charge.mark.robots = charge.robots.size();
     charges_.push_back(std::move(charge));
   }
-  for (const lab::Order& order : scenario.orders) {
-    const FaultMark mark = mark_of(order, scenario);
-    const bool stops_robots = order.verb != lab::Order::Verb::kLimit;
-    if (mark.at >= scenario.end()) continue;
-    charges_.push_back({.mark = mark, .robots = stops_robots ? order.target : lab::NodeRange{}});
-  }
 }
 
 void FaultCosts::add(lab::NodeIndex robot, const Progress& progress, const PoolUse& use) {
@@ -68,8 +62,7 @@ void FaultCosts::add(lab::NodeIndex robot, const Progress& progress, const PoolU
   for (const Lapse& lapse : progress.lapses) {
     const Charge* cause = charge(robot, lapse.span);
     add_to_spells(robot, lapse.span, cause);
-    if (!cause || cause->relays ||
-        (cause->fault && cause->robots.size() == scenario_.robot_count())) {
+    if (!cause || cause->relays || cause->robots.size() == scenario_.robot_count()) {
       lapses.push_back(lapse);
     }
   }
@@ -153,8 +146,12 @@ void FaultCosts::finish(Report& report) && {
     }
   }
   report.spells = std::move(spells_);
+  for (const lab::Order& order : scenario_.orders) {
+    const FaultMark mark = mark_of(order, scenario_);
+    if (mark.at < scenario_.end()) report.orders.push_back(mark);
+  }
   for (Charge& charge : charges_) {
-    (charge.fault ? report.faults : report.orders).push_back(charge.mark);
+    report.faults.push_back(charge.mark);
     if (!charge.relays) continue;
     charge.failover.fault = charge.mark;
     report.failovers.push_back(std::move(charge.failover));

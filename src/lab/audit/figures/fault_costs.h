@@ -22,13 +22,13 @@ class FaultCosts {
  private:
   struct Charge {
     FaultMark mark;
-    const lab::Fault* fault = nullptr;     // None for an order.
+    const lab::Fault* fault = nullptr;
     lab::NodeRange robots;                 // Those that it can touch.
     std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
     Failover failover;
   };
 
-  // Returns the fault or order with which the lapse begins and ends, if there is one.
+  // Returns the fault with which the lapse begins and ends, if there is one.
   const Charge* charge(lab::NodeIndex robot, Span lapse);
   void add_failover(Charge& charge, const Progress& progress, const std::vector<Lapse>& lapses,
                     const PoolUse& use) const;
@@ -37,7 +37,7 @@ class FaultCosts {
   [[nodiscard]] std::optional<double> pace(std::int64_t from_s, std::int64_t to_s) const;
 
   const lab::Scenario& scenario_;
-  std::vector<Charge> charges_;  // The faults in order of time, and then the orders.
+  std::vector<Charge> charges_;  // In order of time.
   std::vector<SpellMark> spells_;
   std::vector<Second> seconds_;
 };

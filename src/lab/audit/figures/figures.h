@@ -18,7 +18,8 @@ struct Service {
   Duration server{};
 };
 
-// A time on a trip with no lease. A new instruction's first plan is allowed a second to come.
+// A time on a trip with no lease and no hold. A new instruction's first plan is allowed a second to
+// come.
 struct Lapse {
   Span span;
   bool stopped = false;  // The robot was at rest in it.

@@ -102,6 +102,35 @@ class TripMeter {
   std::optional<Lapse> lapse_;
 };
 
+// Leaves out the time under an operator's hold, and for the first plan after it.
+std::vector<Lapse> outside_holds(std::vector<Lapse> lapses, const Evidence& evidence) {
+  const auto leave_out = [&](Span hold) {
+    for (const Lapse& lapse : std::exchange(lapses, {})) {
+      if (!lapse.span.touches(hold)) {
+        lapses.push_back(lapse);
+        continue;
+      }
+      for (const Span part : {Span{lapse.span.from, hold.from}, Span{hold.to, lapse.span.to}}) {
+        if (part.length() == 0us) continue;
+        lapses.push_back({part, lapse.stopped && part.length() > guard::kStopWithin});
+      }
+    }
+  };
+  for (const auto& boot : evidence.log.boots) {
+    const auto time_of = [&](Tick tick) {
+      return evidence.run_time(evidence.tick_start(boot->id, tick));
+    };
+    for (auto change = boot->held.begin(); change != boot->held.end(); ++change) {
+      if (!change->second) continue;
+      const Duration from = time_of(change->first);
+      leave_out({from, change + 1 == boot->held.end()
+                           ? evidence.run.end_after(evidence.robot.name, from)
+                           : time_of(change[1].first) + kFirstPlanWithin});
+    }
+  }
+  return lapses;
+}
+
 }  // namespace
 
 Progress measure_progress(const Evidence& evidence) {
@@ -130,6 +159,7 @@ Progress measure_progress(const Evidence& evidence) {
     meter.end(span.to);
     progress.wanting.push_back(span);
   }
+  progress.lapses = outside_holds(std::move(progress.lapses), evidence);
   return progress;
 }
 

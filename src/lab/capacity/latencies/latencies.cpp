@@ -122,18 +122,19 @@ bool may_hold_times(const std::string& heading, const std::string& first) {
 
 // As a histogram or a table of percentiles has.
 bool weighs_rows(const std::string& heading) {
-  return has_word(heading, {"count", "calls", "frequency", "percentile", "quantile"});
+  return has_word(heading, {"count", "counts", "calls", "frequency", "percentile", "percentiles",
+                            "quantile", "quantiles"});
 }
 
 // Only a table that has one reading needs no --column.
 Result<std::size_t> choose_column(const Cells& headings, const Cells& first,
                                   const std::string& wanted) {
-  if (const auto weight = std::ranges::find_if(headings, weighs_rows);
-      weight != headings.end() && wanted.empty() && first.size() > 1) {
+  for (std::size_t at = 0; at < headings.size() && wanted.empty() && first.size() > 1; ++at) {
+    if (!weighs_rows(headings[at]) && !(at == 0 && first[0].ends_with('%'))) continue;
     return fail(
-        "the heading \"{:.100}\" says that a row is not one call; write one call a row, or give "
+        "the column \"{:.100}\" says that a row is not one call; write one call a row, or give "
         "--column if it is",
-        *weight);
+        headings[at]);
   }
   using Test = std::function<bool(std::size_t)>;
   const std::vector<Test> asked{
