@@ -765,6 +765,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay that shed turns left a radio jammed](shedding-relay-misses-a-jam.md) | fixed |
 | [A second relay's robots wait on a small batching server](second-relay-waits-for-a-batching-slot.md) | fixed |
 | [A tight circle passed if it was quick enough](quick-tight-circle-is-not-refused.md) | fixed |
+| [Few or sparse waypoints hid a tight turn, or a stop](short-noisy-bend-is-not-refused.md) | fixed |
 | [Single waypoints decided what a noisy path meant](noisy-wait-is-crept-through.md) | fixed |
 | [Useless servers made a short pool ride smoothly](useless-servers-made-the-ride-smooth.md) | fixed |
 
