@@ -49,6 +49,7 @@ Json relays_json(const Overview& fleet) {
     const auto [slots, busy] = slots_of(*relay);
     const char* state = relay->open() ? "open" : "closed";
     if (in_reserve(*relay)) state = "reserve";
+    if (relay->catching_up()) state = "catching_up";
     if (relay->draining()) state = "draining";
     if (isolated) state = "isolated";
     list.push_back({{"name", as_text(relay->name())},
@@ -192,19 +193,25 @@ Json pools_json(const auto& pools) {
 Json json_of(const SiteSums& site) {
   const bool seen = !site.fleet->relays.empty();
   const bool named = !site.terms.name().empty();
-  return {{"name", site.name},
-          {"verdict", json_of(site.findings.front())},
-          {"robots", only_if(seen, site.fleet->robots)},
-          {"metres_per_s", or_null(site.fleet->figures.metres_per_s)},
-          {"fresh_share", or_null(site.fleet->figures.fresh_share)},
-          {"wait_max_s", or_null(site.fleet->figures.wait_max_s)},
-          {"own_slots", only_if(seen, site.own_slots)},
-          {"borrowed_slots", only_if(seen, site.borrowed_slots)},
-          {"slots_wanted", only_if(seen, rounded(site.slots_wanted, 10))},
-          {"planned_slots", only_if(named, rounded(site.terms.planned_slots(), 10))},
-          {"reserved_slots", only_if(named, site.terms.reserved_slots())},
-          {"line", Line::kStates[site.line.state]},
-          {"round_trip_s", or_null(site.line.round_trip_s)}};
+  return {
+      {"name", site.name},
+      {"verdict", json_of(site.findings().front())},
+      {"robots", only_if(seen, site.fleet->robots)},
+      {"metres_per_s", or_null(site.fleet->figures.metres_per_s)},
+      {"fresh_share", or_null(site.fleet->figures.fresh_share)},
+      {"wait_max_s", or_null(site.fleet->figures.wait_max_s)},
+      {"own_slots", only_if(seen, site.own_slots)},
+      {"borrowed_slots", only_if(seen, site.borrowed_slots)},
+      {"slots_wanted", only_if(tells_demand(site.fleet->states), rounded(site.slots_wanted, 10))},
+      {"planned_slots", only_if(named, rounded(site.terms.planned_slots(), 10))},
+      {"reserved_slots", only_if(named, site.terms.reserved_slots())},
+      {"line", Line::kStates[site.fleet->line.state]},
+      {"round_trip_s", or_null(site.fleet->line.round_trip_s)}};
+}
+
+std::string_view site_of(const Overview& fleet) {
+  if (!fleet.site.empty() || fleet.relays.empty()) return fleet.site;
+  return fleet.states.relays(0).site().name();
 }
 
 bool has_place(const RobotState& robot) {
@@ -237,6 +244,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   }
   status["robots_in_trouble"] = {{"count", fleet.troubles.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
+  status["site"] = text_or_null(site_of(fleet));
   status["orders"] = orders_json(fleet);
   status["robots_paused"] = paused_json(fleet, kMostNamed);
   status["robots_with_notes"] = notes_json(fleet, kMostNamed);
@@ -337,7 +345,7 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["x_m"] = placed(telemetry.x_m());
   json["y_m"] = placed(telemetry.y_m());
   json["yaw_rad"] = placed(telemetry.yaw_rad());
-  json["metres_per_s"] = only_if(rated, rounded(robot.rates().metres_per_s()));
+  json["metres_per_s"] = only_if(rated, rounded(speed_of(robot)));
   json["waited_s"] = only_if(wants_to_move(robot), robot.waited_ms() / 1e3);
   json["silent_s"] = robot.silent_ms() / 1e3;
   json["relay"] = as_text(entry.relay);
@@ -346,7 +354,8 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["pinned_version"] = text_or_null(robot.model_version());
   json["build"] = text_or_null(telemetry.build());
   json["boot"] = boot_of(robot);
-  json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
+  json["driven_m"] = static_cast<double>(millimetres_in(telemetry)) / 1e3;
+  json["has_odometry"] = telemetry.has_measured_mm();
   const bool timed = telemetry.timed_stops() > 0;
   json["timed_stops"] = telemetry.timed_stops();
   json["last_stop_s"] = only_if(timed, telemetry.last_stop_ms() / 1e3);

@@ -5,10 +5,13 @@
 
 #include "io/net/tcp.h"
 
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
+#include <optional>
 
 #include "base/try.h"
 #include "io/net/names.h"
@@ -24,6 +27,7 @@ using io::tcp;
 constexpr Duration kClientPatience = 10s;
 constexpr Duration kAddressesLast = 1s;
 constexpr std::size_t kMostClients = 64;
+constexpr std::size_t kHelpers = 8;
 constexpr std::size_t kMostReplyBytes = 64 << 20;
 constexpr const char* kContentPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -34,14 +38,6 @@ io::Names& shared_names() {
 
 std::string_view view_of(boost::beast::string_view text) { return {text.data(), text.size()}; }
 
-// A web site can point its own name at 127.0.0.1, and then read what is served there.
-bool names_loopback(std::string_view host) {
-  const auto split = io::split_address(host);
-  const std::string name = split ? split->host : std::string(host);
-  error_code no_address;
-  return name == "localhost" || asio::ip::make_address(name, no_address).is_loopback();
-}
-
 // It gets one reply to one request.
 struct Client {
   explicit Client(tcp::socket socket) : stream(std::move(socket)) {}
@@ -50,6 +46,7 @@ struct Client {
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
+  std::atomic<bool> is_dropped = false;
 };
 
 // One for each address of a host. They share `result`, in which any reply outweighs any error.
@@ -102,7 +99,10 @@ class HttpServer {
   void serve(const std::shared_ptr<Client>& client) {
     clients_.remove_if([](const auto& other) { return other.expired(); });
     if (clients_.size() == kMostClients) {
-      clients_.front().lock()->stream.close();
+      if (const auto oldest = clients_.front().lock()) {
+        oldest->is_dropped = true;
+        oldest->stream.close();
+      }
       clients_.pop_front();
     }
     clients_.push_back(client);
@@ -110,31 +110,44 @@ class HttpServer {
     http::async_read(client->stream, client->buffer, client->request,
                      [this, client](error_code error, std::size_t) {
                        if (error) return;
-                       client->response = respond(client->request);
-                       http::async_write(client->stream, client->response,
-                                         [client](error_code, std::size_t) {});
+                       HttpReply reply = guarded([&] { return reply_to(client->request); });
+                       reply.later ? defer(client, std::move(reply.later))
+                                   : send(client, std::move(reply));
                      });
   }
 
  private:
   // The node that this serves must outlive any fault in describing it.
-  HttpReply reply_to(const http::request<http::empty_body>& request) const try {
+  static HttpReply guarded(const std::function<HttpReply()>& make) try {
+    return make();
+  } catch (const std::exception& error) {
+    return {500, fmt::format("This page could not be made: {}\n", error.what())};
+  }
+
+  void defer(std::shared_ptr<Client> client, std::function<HttpReply()> make) {
+    if (!helpers_) helpers_.emplace(kHelpers);
+    const auto home = client->stream.get_executor();
+    asio::post(*helpers_, [home, client = std::move(client), make = std::move(make)]() mutable {
+      HttpReply reply = client->is_dropped ? HttpReply{} : guarded(make);
+      asio::post(home, std::bind_front(send, std::move(client), std::move(reply)));
+    });
+  }
+
+  HttpReply reply_to(const http::request<http::empty_body>& request) const {
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       return {405, "Everything here is read-only.\n"};
     }
+    // A web site can point its own name at 127.0.0.1, and then read what is served there.
     if (on_loopback_ && !names_loopback(view_of(request[http::field::host]))) {
       return {403, "This port is on loopback: ask for it as localhost or 127.0.0.1.\n"};
     }
     const std::string_view target = view_of(request.target());
     const std::size_t mark = target.find('?');
     return handler_(target.substr(0, mark), mark == target.npos ? "" : target.substr(mark + 1));
-  } catch (const std::exception& error) {
-    return {500, fmt::format("This page could not be made: {}\n", error.what())};
   }
 
-  http::response<http::string_body> respond(const http::request<http::empty_body>& request) const {
-    HttpReply reply = reply_to(request);
-    http::response<http::string_body> response;
+  static void send(const std::shared_ptr<Client>& client, HttpReply reply) {
+    http::response<http::string_body>& response = client->response;
     response.result(reply.status);
     response.set(http::field::content_type, std::string(reply.type));
     response.set(http::field::cache_control, "no-store");
@@ -142,16 +155,25 @@ class HttpServer {
     response.set("X-Content-Type-Options", "nosniff");
     response.keep_alive(false);
     response.content_length(reply.body.size());
-    if (request.method() != http::verb::head) response.body() = std::move(reply.body);
-    return response;
+    if (!reply.location.empty()) response.set(http::field::location, reply.location);
+    if (client->request.method() != http::verb::head) response.body() = std::move(reply.body);
+    http::async_write(client->stream, response, [client](error_code, std::size_t) {});
   }
 
   bool on_loopback_;
   HttpHandler handler_;
   std::list<std::weak_ptr<Client>> clients_;  // Oldest first.
+  std::optional<asio::thread_pool> helpers_;
 };
 
 }  // namespace
+
+bool names_loopback(std::string_view host) {
+  const auto split = io::split_address(host);
+  const std::string name = split ? split->host : std::string(host);
+  error_code no_address;
+  return name == "localhost" || asio::ip::make_address(name, no_address).is_loopback();
+}
 
 Result<Port> Port::open(const std::string& address) try {
   io::Address bound = TRY(io::resolve_address(address));
@@ -169,8 +191,8 @@ std::jthread serve_http(Port port, HttpHandler handler) {
       [port = std::move(port), handler = std::move(handler)](const std::stop_token& stop) {
         ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
         const tcp::endpoint endpoint = io::endpoint_of(port.bound);
-        HttpServer server(endpoint.address().is_loopback(), handler);
         asio::io_context context;
+        HttpServer server(endpoint.address().is_loopback(), handler);
         tcp::acceptor acceptor(context, endpoint.protocol(), ::dup(port.descriptor->number()));
         io::accept_each(acceptor, [&](tcp::socket socket) {
           server.serve(std::make_shared<Client>(std::move(socket)));

@@ -33,10 +33,16 @@ struct HttpReply {
   unsigned status = 200;
   std::string body;
   std::string_view type = "text/plain; charset=utf-8";
+  std::string location;
+  // If set, it makes the real reply on another thread, so it may wait.
+  std::function<HttpReply()> later;
 };
 
 // Takes a path and its query, undecoded.
 using HttpHandler = std::function<HttpReply(std::string_view path, std::string_view query)>;
+
+// Takes a host, with or without a port.
+bool names_loopback(std::string_view host);
 
 // Serves until the thread is destroyed. A slow client holds up no other.
 [[nodiscard]] std::jthread serve_http(Port port, HttpHandler handler);

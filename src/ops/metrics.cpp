@@ -17,6 +17,8 @@ namespace {
 
 // A robot has series of its own only while it needs attention, so a large fleet stays cheap.
 constexpr double kDiskWorthNamingS = 7 * 24 * 3600;
+constexpr std::string_view kDoubledHelp = "1, only while two running robots use this name's key.";
+constexpr std::string_view kLogLeftHelp = "Time until the log fills the disk, if under a week.";
 
 class Exposition {
  public:
@@ -102,8 +104,7 @@ void add_robots(Exposition& metrics, const RelayState& state) {
     ++by_state[state_of(robot)];
     if (state_of(robot) == kUnheard) continue;
     if (robot.doubled()) {
-      metrics.add("robot_key_doubled", "1, only while two running robots use this name's key.", 1,
-                  {{"robot", robot.name()}});
+      metrics.add("robot_key_doubled", kDoubledHelp, 1, {{"robot", robot.name()}});
     }
     if (state_of(robot) == wire::WAITING)
       ++by_cause[std::min<std::size_t>(robot.cause(), kCauses.size())];
@@ -117,8 +118,7 @@ void add_robots(Exposition& metrics, const RelayState& state) {
     const double disk_s = telemetry.log_hours_left() * 3600.0;
     least_disk_s = std::min(least_disk_s.value_or(disk_s), disk_s);
     if (disk_s < kDiskWorthNamingS) {
-      metrics.add("robot_log_left_seconds", "Time until the log fills the disk, if under a week.",
-                  disk_s, {{"robot", robot.name()}});
+      metrics.add("robot_log_left_seconds", kLogLeftHelp, disk_s, {{"robot", robot.name()}});
     }
   }
   for (std::size_t i = 0; i < by_state.size(); ++i) {
@@ -210,16 +210,37 @@ void add_comparisons(Exposition& metrics, const RelayState& state) {
   }
 }
 
-void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Finding>& findings) {
+void add_verdict(Exposition& metrics, const std::vector<Finding>& findings) {
   for (const std::string_view level : kLevels) {
     metrics.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
                 level == name_of(findings.front().level), {{"level", std::string(level)}});
   }
-  for (const Finding& finding : findings) {
-    metrics.add(
-        "fleet_finding", "1 for each present cause.", 1,
-        {{"cause", std::string(finding.cause)}, {"level", std::string(name_of(finding.level))}});
+  std::set<std::pair<std::string, std::string>> causes;
+  for (const Finding& finding : findings) causes.emplace(finding.cause, name_of(finding.level));
+  for (const auto& [cause, level] : causes) {
+    metrics.add("fleet_finding", "1 for each present cause.", 1,
+                {{"cause", cause}, {"level", level}});
   }
+}
+
+// Unlike a relay's, these last through a robot's moves and silences.
+void add_named_robots(Exposition& metrics, const Registry& registry) {
+  for (const auto& [name, robot] : registry.robots()) {
+    if (robot.state.doubled()) {
+      metrics.add("fleet_robot_key_doubled", kDoubledHelp, 1, {{"robot", as_text(name)}});
+    }
+    const wire::Telemetry& telemetry = robot.state.telemetry();
+    const double disk_s = telemetry.log_hours_left() * 3600.0;
+    if (telemetry.has_log_hours_left() && disk_s < kDiskWorthNamingS &&
+        !robot.state.has_sign_off()) {
+      metrics.add("fleet_robot_log_left_seconds", kLogLeftHelp, disk_s, {{"robot", as_text(name)}});
+    }
+  }
+}
+
+void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Finding>& findings) {
+  add_verdict(metrics, findings);
+  add_named_robots(metrics, fleet.registry);
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
     metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
                 {{"state", word_for(kRobotStates, i)}});
@@ -241,8 +262,8 @@ void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Fin
     metrics.add("fleet_servers", "Servers, each once.", 1,
                 labels_of(*server, fleet.health_of(*server)));
   }
-  // With no relay in sight it is not known, and a 0 would have an autoscaler take the pool away.
-  if (fleet.relays.empty()) return;
+  // Too low a figure would have an autoscaler take the pool away.
+  if (!tells_demand(fleet.states)) return;
   for (const auto& [version, slots] : slots_wanted(fleet.states)) {
     metrics.add("fleet_slots_wanted", "The slots that would carry the robots, with some to spare.",
                 slots.all, {{"model_version", version}});
@@ -265,7 +286,7 @@ void add_pools(Exposition& metrics, const auto& pools) {
 void add_site(Exposition& metrics, const SiteSums& site) {
   for (const std::string_view state : Line::kStates) {
     metrics.add("site_line", "1 for the state of the site's line, and 0 for the others.",
-                state == Line::kStates[site.line.state], {{"state", std::string(state)}});
+                state == Line::kStates[site.fleet->line.state], {{"state", std::string(state)}});
   }
   if (site.fleet->relays.empty()) return;
   metrics.add("site_own_slots", "Slots on the site's own servers.", site.own_slots);
@@ -274,9 +295,8 @@ void add_site(Exposition& metrics, const SiteSums& site) {
     metrics.add("site_fresh_ratio", "Of the time that its robots want to move, what plans drive.",
                 *share);
   }
-  if (site.line.round_trip_s) {
-    metrics.add("site_round_trip_seconds", "To its nearer shared servers.",
-                *site.line.round_trip_s);
+  if (const std::optional<double> round_trip_s = site.fleet->line.round_trip_s) {
+    metrics.add("site_round_trip_seconds", "To its nearer shared servers.", *round_trip_s);
   }
 }
 
@@ -286,8 +306,8 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
                           const Totals& counts) {
   Exposition metrics;
   metrics.site = snapshot.site.name;
-  metrics.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
-              {{"relay", state.name()}});
+  metrics.add("relay_open", "1 if the relay has servers, has caught up and is not draining.",
+              is_open(state), {{"relay", state.name()}});
   for (std::size_t i = 0; i < kDuties.size(); ++i) {
     metrics.add("relay_duty", "1 for the relay's present duty, and 0 for the others.",
                 i == state.duty(), {{"duty", word_for(kDuties, i)}});
@@ -329,7 +349,7 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
   const server::View& view = snapshot.view;
   Exposition metrics;
   metrics.add("server_serving", "1 if the model is warm and well, and the server is not draining.",
-              view.serving, {{"server", view.name}});
+              view.serving && !view.benched, {{"server", view.name}});
   metrics.add("server_model_info", "The model behind the server.", 1,
               {{"model_version", as_text(view.model_version)}});
   metrics.add("server_slots", "Calls that its model runs at once.", view.slots);
@@ -364,9 +384,11 @@ std::string region_metrics(const Region& region) {
   add_pools(metrics, region.pools());
   for (const SiteSums& site : region.sites()) {
     metrics.site = site.name;
-    add_fleet(metrics, *site.fleet, site.findings);
+    add_fleet(metrics, *site.fleet, site.findings());
     add_site(metrics, site);
   }
+  metrics.site = "(shared)";
+  add_verdict(metrics, {region.shared_verdict()});
   return metrics.text();
 }
 

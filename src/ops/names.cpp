@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <iterator>
 
@@ -38,10 +39,30 @@ bool has_task(const RobotState& robot) {
   return !robot.has_sign_off() && (robot.motion() != wire::PARKED || robot.has_held_ms());
 }
 
+bool should_work(const RobotState& robot) {
+  return has_task(robot) || (robot.restarts() && !robot.has_sign_off());
+}
+
+double speed_of(const RobotState& robot) {
+  const Rates& rates = robot.rates();
+  return rates.has_measured_m_s() ? rates.measured_m_s() : rates.metres_per_s();
+}
+
+std::uint64_t millimetres_in(const wire::Telemetry& telemetry) {
+  return telemetry.has_measured_mm() ? telemetry.measured_mm() : telemetry.driven_mm();
+}
+
 std::string boot_of(const RobotState& robot) { return fmt::format("{:016x}", robot.boot()); }
 
 bool in_reserve(const RelayState& relay) {
   return relay.duty() == static_cast<std::uint32_t>(relay::Duty::kReserve) && !relay.draining();
+}
+
+bool is_open(const RelayState& relay) { return relay.open() && !relay.catching_up(); }
+
+bool wants_slots(const RelayState& relay) {
+  return std::ranges::any_of(relay.wanted(), [](const Wanted& some) { return some.slots() > 0; }) ||
+         std::ranges::any_of(relay.robots(), wants_to_move);
 }
 
 std::size_t health_of(const ServerState& server) {

@@ -68,9 +68,17 @@ bool wants_to_move(const RobotState& robot);
 bool waits_for_slot(const RobotState& robot);
 // It may be held or halted.
 bool has_task(const RobotState& robot);
+// It has a task, or keeps restarting, which drops its tasks.
+bool should_work(const RobotState& robot);
+// By its odometry, or else by its commands.
+double speed_of(const RobotState& robot);
+std::uint64_t millimetres_in(const wire::Telemetry& telemetry);
 std::string boot_of(const RobotState& robot);
 // It is idle by design, and may have no servers.
 bool in_reserve(const RelayState& relay);
+// It has servers, and may steer robots.
+bool is_open(const RelayState& relay);
+bool wants_slots(const RelayState& relay);
 // An index into kServerHealths.
 std::size_t health_of(const ServerState& server);
 // Those that are lent to the relay, and those of them that are at work.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ops/http.h"
+#include "ops/names.h"
 
 namespace leash::ops {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kPatience = 700ms;
 constexpr Duration kFirstLookupPatience = 15s;
 constexpr Duration kLookupPatience = 100ms;
 constexpr std::size_t kMostRelays = 1000;
+// Watchers that ask each other would pass a state round for ever.
+constexpr std::uint32_t kOldestMs = 6000;
 constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
 std::string_view address_of(const RelayState& relay) {
@@ -24,11 +27,28 @@ bool same_process(const RelayState& a, const RelayState& b) {
   return a.name() == b.name() && a.boot() == b.boot() && address_of(a) == address_of(b);
 }
 
+bool is_same_place(const std::string& one, const std::string& other) {
+  if (one == other) return true;
+  const std::vector<std::string> its = known_addresses(one);
+  return std::ranges::find_first_of(its, known_addresses(other)) != its.end();
+}
+
+// An `http` on every interface, or on another machine's loopback, gives only a port.
+std::string where_to_ask(const std::string& address, const std::string& http) {
+  const auto split = io::split_address(http);
+  if (!split || split->port == 0) return address;
+  const bool names_host = split->host != "0.0.0.0" && split->host != "::" &&
+                          (!names_loopback(http) || names_loopback(address));
+  if (names_host) return http;
+  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), split->port);
+}
+
 }  // namespace
 
 Poll Poller::ask() {
   Poll round;
   heard_.clear();
+  missed_.clear();
   std::set<std::string> asked;
   const auto not_yet_asked = [&](bool first) {
     std::vector<std::string> addresses;
@@ -41,25 +61,34 @@ Poll Poller::ask() {
           first && std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
             return names_.contains(address) && names_.at(address) == name;
           });
-      if (given || heard_.contains(name) || !asked.insert(relay.address).second) continue;
-      addresses.push_back(relay.address);
-      names_.try_emplace(relay.address, name);
+      const std::string http = where_to_ask(relay.address, relay.http);
+      if (given || !relay.is_asked || heard_.contains(name) || !asked.insert(http).second) continue;
+      addresses.push_back(http);
+      names_.try_emplace(http, name);
     }
     return addresses;
   };
   ask_at(not_yet_asked(true), round);
   ask_at(not_yet_asked(false), round);  // Those that the first have just named.
 
-  for (auto& [name, relay] : learnt_) ++relay.rounds_unheard;
+  for (auto& [name, relay] : learnt_) {
+    ++relay.rounds_unheard;
+    if (missed_.contains(name) || missed_.contains(relay.address)) {
+      relay.rounds_unheard = std::min(relay.rounds_unheard, kRoundsMissed);
+    }
+  }
   std::erase_if(learnt_, [](auto& entry) { return entry.second.rounds_unheard > kRoundsMissed; });
   auto& silent = *round.states.mutable_silent();
   for (SilentRelay& relay : silent) {
     if (std::ranges::count(given_.addresses, relay.name()) > 0)
-      relay.set_name(name_at(relay.name()));
+      relay.set_name(name_at(relay.name()).value_or(relay.name()));
     if (ever_heard_.contains(relay.name())) relay.set_has_answered(true);
   }
   if (ever_heard_.size() > kMostRelays) ever_heard_.clear();
   ever_heard_.insert(heard_.begin(), heard_.end());
+  std::stable_sort(
+      silent.pointer_begin(), silent.pointer_end(),
+      [](const SilentRelay* a, const SilentRelay* b) { return a->age_ms() < b->age_ms(); });
   std::set<std::string> told = heard_;
   silent.erase(std::remove_if(silent.begin(), silent.end(),
                               [&](auto& relay) { return !told.insert(relay.name()).second; }),
@@ -85,6 +114,7 @@ void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
     }
     if (answered) {
       round.answered.push_back(address);
+      if (std::ranges::count(given_.addresses, address) > 0) ever_answered_.insert(address);
       continue;
     }
     const std::string why = replies[i] ? "it is not a relay" : replies[i].error().message;
@@ -104,45 +134,70 @@ bool Poller::take(const std::string& address, const std::string& reply, Poll& ro
   if (!states.relays().empty() && states.relays(0).has_site()) {
     round.sites.emplace(address, states.relays(0).site().name());
   }
-  round.states.mutable_silent()->MergeFrom(states.silent());
-  round.states.mutable_missing()->MergeFrom(states.missing());
-  // Two watchers remember the same calls.
-  if (round.states.outcomes().empty()) *round.states.mutable_outcomes() = states.outcomes();
-  if (!states.gathered()) {
-    names_[address] = states.relays(0).name();
-    if (given_.follow) learn_from(states.relays(0));
+  for (SilentRelay& relay : *states.mutable_silent()) {
+    if (relay.age_ms() <= kOldestMs) *round.states.add_silent() = std::move(relay);
   }
+  round.states.mutable_missing()->MergeFrom(states.missing());
+  if (round.states.last_orders().empty())
+    *round.states.mutable_last_orders() = states.last_orders();
+  // Two watchers remember the same calls.
+  if (round.states.outcomes().empty()) {
+    for (const Outcomes& calls : states.outcomes()) {
+      if (calls.ago_ms() <= kOutcomesOverMs) *round.states.add_outcomes() = calls;
+    }
+  }
+  if (!states.gathered()) names_[address] = states.relays(0).name();
+  auto& taken = *round.states.mutable_relays();
   for (RelayState& relay : *states.mutable_relays()) {
+    if (relay.age_ms() > kOldestMs) continue;
+    learn_from(relay, given_.follow && !states.gathered());
     heard_.insert(relay.name());
-    const auto is_same = [&](const RelayState& other) { return same_process(relay, other); };
-    if (std::ranges::none_of(round.states.relays(), is_same)) {
-      *round.states.add_relays() = std::move(relay);
+    const auto same = std::find_if(taken.begin(), taken.end(),
+                                   [&](const RelayState& one) { return same_process(relay, one); });
+    if (same == taken.end()) {
+      *taken.Add() = std::move(relay);
+    } else if (relay.age_ms() < same->age_ms()) {
+      *same = std::move(relay);
     }
   }
   return true;
 }
 
-std::string Poller::name_at(const std::string& address) const {
-  const std::vector<std::string> its = known_addresses(address);
-  for (const auto& [name, relay] : learnt_) {
-    const std::vector<std::string> others = known_addresses(relay.address);
-    if (relay.address == address || std::ranges::find_first_of(its, others) != its.end())
-      return name;
-  }
-  return address;
+bool Poller::knows(const std::string& address) const {
+  return ever_answered_.contains(address) || missed_.contains(address) || name_at(address);
 }
 
-void Poller::learn_from(const RelayState& relay) {
-  for (const wire::RelayAddress& other : relay.directory()) {
-    if (learnt_.size() < kMostRelays || learnt_.contains(other.name())) {
-      learnt_[other.name()] = {other.address()};
+std::optional<std::string> Poller::name_at(const std::string& address) const {
+  for (const auto& [name, relay] : learnt_) {
+    // Relays on many machines may have one `http`, on loopback.
+    if (!heard_.contains(name) && !relay.http.empty() && is_same_place(relay.http, address))
+      return name;
+  }
+  for (const auto& [name, relay] : learnt_) {
+    if (is_same_place(relay.address, address) ||
+        is_same_place(where_to_ask(relay.address, relay.http), address)) {
+      return name;
     }
+  }
+  return std::nullopt;
+}
+
+void Poller::learn_from(const RelayState& relay, bool to_ask) {
+  std::map<std::string_view, std::string> https;
+  for (const wire::RelayAddress& one : relay.https()) https[one.name()] = one.address();
+  for (const wire::RelayAddress& other : relay.directory()) {
+    if (learnt_.size() == kMostRelays && !learnt_.contains(other.name())) continue;
+    Learnt& learnt = learnt_[other.name()];
+    learnt = {other.address(), https[other.name()], learnt.is_asked || to_ask};
   }
   for (const LostRelay& lost : relay.lost()) {
     if (learnt_.size() == kMostRelays) break;
     learnt_.try_emplace(lost.relay().name(),
-                        Learnt{lost.relay().address(), static_cast<int>(lost.silent_ms() / 1000)});
+                        Learnt{lost.relay().address(), https[lost.relay().name()], to_ask,
+                               static_cast<int>(lost.silent_ms() / 1000)});
   }
+  missed_.insert(relay.absent_seeds().begin(), relay.absent_seeds().end());
+  if (relay.gives_orders()) missed_.insert(relay.awaited().begin(), relay.awaited().end());
 }
 
 }  // namespace leash::ops

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,7 +17,7 @@ inline constexpr Duration kRelayMissedFor = 10min;
 
 struct Relays {
   std::vector<std::string> addresses;  // Where relays, or other watchers, serve HTTP.
-  // Also ask each relay that these know of, on the TCP port that has its UDP port's number.
+  // Also ask each relay that these know of.
   bool follow = true;
   std::string site;  // The one to ask for, from a watcher of several.
 };
@@ -33,10 +34,14 @@ class Poller {
   explicit Poller(Relays relays) : given_(std::move(relays)) {}
 
   Poll ask();
+  // That address has answered, or a relay that answered has listed it.
+  [[nodiscard]] bool knows(const std::string& address) const;
 
  private:
   struct Learnt {
     std::string address;
+    std::string http;  // Empty: as `address`.
+    bool is_asked = false;
     int rounds_unheard = 0;
   };
 
@@ -44,8 +49,8 @@ class Poller {
   // False if the reply is no relay's or watcher's.
   bool take(const std::string& address, const std::string& reply, Poll& round);
   // Of the relay that the others know at a given address, which has never answered.
-  [[nodiscard]] std::string name_at(const std::string& address) const;
-  void learn_from(const RelayState& relay);
+  [[nodiscard]] std::optional<std::string> name_at(const std::string& address) const;
+  void learn_from(const RelayState& relay, bool to_ask);
 
   Relays given_;
   bool has_asked_ = false;
@@ -53,6 +58,8 @@ class Poller {
   std::map<std::string, Learnt> learnt_;      // By name.
   std::set<std::string> heard_;               // In this round.
   std::set<std::string> ever_heard_;
+  std::set<std::string> ever_answered_;  // Of the given addresses.
+  std::set<std::string> missed_;  // The names and addresses that relays wait for, in this round.
 };
 
 }  // namespace leash::ops

@@ -13,6 +13,8 @@ namespace {
 
 // Rates are known at once, unless robots or relays have only just started.
 constexpr int kMostRounds = 3;
+// Only time tells two nodes with one key from one that has restarted.
+constexpr int kMostRoundsInDoubt = 8;
 
 // Such as "3 parked, 40 driving".
 std::string listed(const Json& counts) {
@@ -229,7 +231,11 @@ Result<Status> fleet_status(const Relays& relays, StatusForm form) {
       return fail("no relay answered ({}): give the address in a relay's `http` key",
                   silent.empty() ? "none was given" : silent[0].why());
     }
-    if (rounds == kMostRounds || std::ranges::none_of(region.sites(), lacks_rates)) break;
+    const auto needs_more = [&](const SiteSums& site) {
+      return (rounds < kMostRounds && lacks_rates(site)) ||
+             (rounds < kMostRoundsInDoubt && site.fleet->registry.suspects_doubling());
+    };
+    if (std::ranges::none_of(region.sites(), needs_more)) break;
     std::this_thread::sleep_for(1s);
   }
   if (const Monitor* monitor = region.alone()) {

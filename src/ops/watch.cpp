@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <uriparser/Uri.h>
 
+#include <future>
 #include <mutex>
 
 #include "io/clock.h"
@@ -28,16 +29,21 @@ std::string name_in(std::string_view query) {
 
 Json events_of(const std::vector<std::string>& relays, const std::string& robot) {
   Json events = Json::array();
-  for (const auto& reply : get_all(relays, "/timeline?" + robot, kTimelinePatience)) {
-    Timeline timeline;
-    if (!reply || !timeline.ParseFromString(*reply)) continue;
+  std::map<std::string, Timeline> by_relay;
+  for (const auto& replies : get_every(relays, "/timeline?" + robot, kTimelinePatience, {})) {
+    // A name may stand for several relays.
+    for (std::size_t n = 0; replies && n < replies->size(); ++n) {
+      if (Timeline one; one.ParseFromString(replies->at(n))) by_relay[one.relay()] = one;
+    }
+  }
+  for (const auto& [relay, timeline] : by_relay) {
     for (const Timeline::Event& event : timeline.events()) {
       events.push_back({{"kind", word_for(kEventKinds, event.kind())},
                         {"ago_s", static_cast<double>(event.ago_ms()) / 1e3},
                         {"lease_s", static_cast<double>(event.lease_ms()) / 1e3},
                         {"frame", event.frame()},
                         {"epoch", event.epoch()},
-                        {"relay", as_text(timeline.relay())}});
+                        {"relay", as_text(relay)}});
     }
   }
   return events;
@@ -55,18 +61,20 @@ class Watcher {
     region_.update(now, to_seconds(io::system_clock().wall().time_since_epoch()), std::move(round));
     ++rounds_;
     documents_.clear();
+    timelines_.clear();
     return now;
   }
 
   HttpReply reply(std::string_view path, std::string_view query) {
     if (path == "/healthz") return {200, "ok\n"};
-    std::unique_lock lock(mutex_);
-    if (region_.alone() != nullptr) return reply_for("", path, query, lock);
+    const std::scoped_lock lock(mutex_);
+    if (region_.alone() != nullptr) return reply_for("", path, query);
     if (!path.starts_with(kSitesPath)) return reply_for_region(path, query);
     path.remove_prefix(kSitesPath.size());
     const std::string site(path.substr(0, path.find('/')));
     if (region_.find(site) == nullptr) return {404, "There is no such site.\n"};
-    return reply_for(site, path.substr(site.size()), query, lock);
+    if (path == site) return {.status = 308, .location = "./" + site + "/"};
+    return reply_for(site, path.substr(site.size()), query);
   }
 
  private:
@@ -89,7 +97,7 @@ class Watcher {
     if (path != "/state")
       return {404, "There is no such page. Each site's are under /sites/NAME/.\n"};
     if (const Monitor* site = region_.find(std::string(query))) {
-      return {200, site->states().SerializeAsString(), kProtobuf};
+      return state_of(*site);
     }
     States states;
     states.set_gathered(true);
@@ -97,17 +105,33 @@ class Watcher {
     return {200, states.SerializeAsString(), kProtobuf};
   }
 
+  static HttpReply state_of(const Monitor& monitor) {
+    const Duration age = io::system_clock().now() - monitor.history().back().at;
+    return {200, monitor.states(age).SerializeAsString(), kProtobuf};
+  }
+
+  // The relays are asked once in a round, however many pages show that robot.
+  HttpReply timeline_of(const std::string& site, const std::string& robot) {
+    std::shared_future<std::string>& text = timelines_[{site, robot}];
+    if (!text.valid()) {
+      text =
+          std::async(std::launch::deferred, [relays = region_.find(site)->round().answered, robot] {
+            return events_of(relays, as_text(robot)).dump();
+          });
+    }
+    return {.later = [text] { return HttpReply{200, text.get(), kJson}; }};
+  }
+
   static HttpReply readiness(bool ready) {
     return ready ? HttpReply{200, "ok\n"} : HttpReply{503, "No relay answers.\n"};
   }
 
-  HttpReply reply_for(const std::string& site, std::string_view path, std::string_view query,
-                      std::unique_lock<std::mutex>& lock) {
+  HttpReply reply_for(const std::string& site, std::string_view path, std::string_view query) {
     if (const auto asset = asset_at(path, "live.html")) return *asset;
     const Monitor& monitor = *region_.find(site);
     const Overview& fleet = monitor.fleet();
     if (path == "/readyz") return readiness(!fleet.relays.empty());
-    if (path == "/state") return {200, monitor.states().SerializeAsString(), kProtobuf};
+    if (path == "/state") return state_of(monitor);
     if (path == "/metrics") return {200, fleet_metrics(fleet, monitor.findings()), kMetricsType};
     if (path == "/robot.json" || path == "/timeline.json") {
       if (!query.starts_with(kNameKey)) {
@@ -117,9 +141,7 @@ class Watcher {
       const auto robot = fleet.registry.robots().find(name);
       if (robot == fleet.registry.robots().end()) return {404, "No relay reports this robot.\n"};
       if (path == "/robot.json") return {200, robot_json(fleet, robot->second).dump(), kJson};
-      const std::vector<std::string> relays = monitor.round().answered;
-      lock.unlock();
-      return {200, events_of(relays, as_text(name)).dump(), kJson};
+      return timeline_of(site, name);
     }
     const std::string key = site + std::string(path);
     auto made = documents_.find(key);
@@ -149,6 +171,7 @@ class Watcher {
   std::uint64_t rounds_ = 0;
   // By site and path. Each is made when it is first asked for in a round.
   std::map<std::string, std::string, std::less<>> documents_;
+  std::map<std::pair<std::string, std::string>, std::shared_future<std::string>> timelines_;
 };
 
 }  // namespace

@@ -29,6 +29,9 @@ class Reporter {
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
+  void set_measured(std::optional<double> metres) {
+    if (metres) telemetry_.set_measured_mm(static_cast<std::uint64_t>(1e3 * *metres));
+  }
   // That of the first interface. True if it has roamed.
   bool set_radio(const wire::Radio& radio) {
     return std::exchange(radio_, radio).cell() != radio.cell();

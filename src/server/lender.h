@@ -54,6 +54,7 @@ class Lender {
   [[nodiscard]] const std::string& version() const { return version_; }
   [[nodiscard]] bool has_model() const { return has_model_; }
   [[nodiscard]] bool serving() const { return has_model_ && !leaving(); }
+  [[nodiscard]] bool benched() const { return is_benched(borrowers_); }
   [[nodiscard]] bool wants_running() const { return wants_running_; }
   [[nodiscard]] bool is_shadow() const { return shadow_; }
   [[nodiscard]] bool leaving() const { return farewell_.said(); }

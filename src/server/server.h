@@ -37,7 +37,8 @@ struct View {
   std::string name;
   std::string model_version;
   bool serving = false;
-  int slots = 0;  // That the model has been found to run at once.
+  bool benched = false;  // Relays find its answers late or wrong.
+  int slots = 0;         // That the model has been found to run at once.
   std::vector<Duration>
       call_times;      // The median for 1, 2, ... rows, up to the most. Zero: unknown.
   int known_rows = 0;  // That it adds to each call of several rows.

@@ -51,7 +51,8 @@ function patchNode(node, wanted) {
     return node.replaceData(same, node.length, wanted.data.slice(same));
   }
   for (const name of node.getAttributeNames()) {
-    if (!wanted.hasAttribute(name)) node.removeAttribute(name);
+    // The reader opens and closes a <details>.
+    if (!wanted.hasAttribute(name) && name !== 'open') node.removeAttribute(name);
   }
   for (const { name, value } of wanted.attributes) node.setAttribute(name, value);
   patch(node, ...wanted.childNodes);

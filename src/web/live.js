@@ -86,10 +86,19 @@ function showRobots(id, { count, limited, first }, key) {
     html('li', { 'data-key': robot.name }, robotButton(robot.name), ` ${robot[key]}`)));
 }
 
+function showSite(name) {
+  site = name;
+  byId('site').hidden = name === null;
+  patch(byId('site'), name ?? '');
+  if (/\/sites\/[^/]+\/$/.test(location.pathname)) {
+    Object.assign(byId('site'), { href: '../../', title: 'All sites' });
+  }
+}
+
 function showStatus(status) {
   patch(byId('legend'), ...Object.entries(status.robots).map(([state, count]) =>
     html('span', {}, html('i', { class: state }), `${number(count)} ${spaced(state)}`)));
-  showOrders(status.orders);
+  showOrders(status.orders, robotButton);
   floor.orders = status.orders;
   showPool(status.short_pool);
   showRobots('paused', status.robots_paused, 'pause');
@@ -112,6 +121,7 @@ async function refresh() {
   while (performance.now() - pressedAt < LONGEST_CLICK_MS) {
     await new Promise((resume) => setTimeout(resume, 30));
   }
+  showSite(fleet.status.site);
   takeRound(fleet.history.at(-1)?.unix_s, fleet.status.findings);
   showHistory(fleet.history, fleet.status);
   showStatus(fleet.status);

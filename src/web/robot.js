@@ -36,9 +36,12 @@ async function showRobot() {
   const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
   const spent = Object.entries(robot.spent_s ?? {}).filter(([, seconds]) => seconds >= 0.5)
     .map(([use, seconds]) => `${number(seconds)} s ${use}`);
+  const disobeyed = floor.orders.filter((order) => order.not_obeying_robots.includes(robot.name))
+    .map(({ id, what }) => `${id} (${what})`).join(', ');
   const facts = [
     robot.metres_per_s !== null && `${number(robot.metres_per_s, 2)} m/s`,
     robot.x_m !== null && `at x ${number(robot.x_m, 1)} m and y ${number(robot.y_m, 1)} m`,
+    `speeds by its ${robot.has_odometry ? 'odometry' : 'commands'}`,
     robot.last_stop_s !== null && `last stop ${number(1000 * robot.last_stop_s)} ms`,
     `epoch ${robot.epoch} on ${robot.relay}`,
     `weight ${robot.weight}`,
@@ -49,6 +52,7 @@ async function showRobot() {
     html('p', {}, html('b', {}, robot.name),
       ` is ${robot.pause ?? robot.state}${robot.cause === 'no_turn' ? ' for its turn' : ''}. `,
       html('span', { class: 'bad' }, robot.trouble ? `In trouble: ${robot.trouble}. ` : ''),
+      html('span', { class: 'bad' }, disobeyed && `Not known to obey: ${disobeyed}. `),
       robot.notes.length > 0 ? `Notes: ${robot.notes.join('; ')}. ` : '',
       'Instruction: ',
       robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
@@ -60,9 +64,15 @@ async function showRobot() {
   if (!(events instanceof Error)) timeline.show(events, robot.silent_s);
 }
 
+// Commands print a region's robots as SITE/NAME.
+function typedName() {
+  const typed = byId('find').value.trim();
+  return site !== null && typed.startsWith(`${site}/`) ? typed.slice(site.length + 1) : typed;
+}
+
 // Names that hold each word typed, in any case. The shortest fit best.
 function matches() {
-  const typed = byId('find').value.trim();
+  const typed = typedName();
   const words = typed.toLowerCase().split(/\s+/);
   if (typed === '') return [];
   return [...floor.robots.name, ...floor.robots.unplaced]
@@ -103,7 +113,7 @@ async function pickInView(name, centres) {
 
 byId('find').oninput = () => showMatches();
 byId('find').onkeydown = (event) => {
-  const typed = event.target.value.trim();
+  const typed = typedName();
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   // A robot that has not yet said where it is can still be picked by its whole name.
   if (event.key === 'Enter' && typed) pickFound(matches()[chosen] ?? typed);

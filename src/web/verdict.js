@@ -6,6 +6,7 @@ const VERDICTS = {
 };
 const OLD_AFTER_S = 4;
 
+let site = null;  // The one that the page shows, if that has a name.
 let newest = null;  // The watcher's newest round: its findings, its label, and when it came.
 
 async function ask(url) {
@@ -28,7 +29,7 @@ function showVerdict() {
   patch(byId('cause'), !old ? verdict.words :
     `The watcher does not answer.${newest ? ` What is shown is ${since} old.` : ''}`);
   patch(byId('link'), old ? '' : `Live at ${new Date(newest.came).toLocaleTimeString()}`);
-  document.title = `${title} – Leash`;
+  document.title = [title, site, 'Leash'].filter(Boolean).join(' – ');
   byId('also').hidden = others.length === 0;
   patch(byId('findings'), ...others.map(({ level, cause, words }, place) =>
     html('li', { class: level, 'data-key': `${cause} ${place}` }, words)));
@@ -53,12 +54,17 @@ function keepFresh(refresh) {
   again();
 }
 
-function showOrders(orders) {
+// `robotOf` makes what stands for a robot's name.
+function showOrders(orders, robotOf = (name) => name) {
   byId('orders').hidden = orders.length === 0;
   patch(byId('orders-list'), ...orders.map((order) => html('li', { 'data-key': order.id },
     html('b', {}, order.what), `: ${order.whom}. ${order.by}: “${order.why}” `,
-    html('span', { class: order.not_obeying > 0 ? 'bad' : 'good' },
-      `${number(order.obeying)} of ${number(order.obeying + order.not_obeying)} robots obey.`),
+    html('span', { class: order.not_obeying > 0 ? 'bad' : order.stale ? 'warn' : 'good' },
+      `${number(order.obeying)} of ${number(order.obeying + order.not_obeying)} robots obey.`,
+      order.stale ? ' That is as last heard.' : ''),
     html('span', { class: 'soft' },
-      ` ${order.id}, since ${new Date(1000 * order.unix_s).toLocaleString()}`))));
+      ` ${order.id}, since ${new Date(1000 * order.unix_s).toLocaleString()}`),
+    ...order.not_obeying === 0 ? [] : [html('details', {}, html('summary', {}, 'Not known to obey'),
+      ...order.not_obeying_robots.map((name) =>
+        html('span', { 'data-key': name }, robotOf(name), ' ')))])));
 }

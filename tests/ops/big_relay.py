@@ -33,7 +33,8 @@ def robot_name(index: int) -> str:
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
           dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
           just_woke: bool = False, low_disks: int = 0, limited: int = 0, slowed: bool = False,
-          signed_off: bool = False, ordered: bool = False, judged: bool = False) -> bytes:
+          signed_off: bool = False, ordered: bool = False, judged: bool = False,
+          rolling: int = 0) -> bytes:
     """The last robots by name are halted. The first have any other trouble, or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
@@ -52,6 +53,8 @@ def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 
                      + field(14, 2 * stands) + field(42, 500) + field(160, b'')
                      + (field(13, 9.0) if place < low_disks else b''))
         rates = field(1, 0.5) + field(2, 1.0) + field(3, 0.5)
+        if place < rolling:
+            telemetry, rates = telemetry + field(520, 7000), field(520, 0.4)
         motion = field(14, 90_000) if place < held else field(4, 4 if stands else place % 4)
         robot = (field(1, name) + field(3, 1) + motion + field(5, place % 50 * 1000)
                  + field(8, telemetry) + field(13, rates)

@@ -5,10 +5,12 @@
 #include <netdb.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <future>
 #include <list>
 #include <thread>
 
 #include "io/net/address.h"
+#include "ops/fleet/region.h"
 #include "ops/node/endpoints.h"
 #include "ops/poller.h"
 #include "ops/status.h"
@@ -199,6 +201,106 @@ TEST(Poller, TellsOneRelayAtTwoAddressesFromTwoWithOneName) {
   Poll round;
   ASSERT_TRUE(test::eventually([&] { return (round = poller.ask()).answered.size() == 3; }));
   EXPECT_EQ(round.states.relays_size(), 2);
+}
+
+std::jthread serve_state(const Port& port, const States& states) {
+  return serve_http(port, [states](auto, auto) {
+    return HttpReply{200, states.SerializeAsString()};
+  });
+}
+
+// A relay of that site, which has lost its peer "b". That one served HTTP at `http`.
+States bereaved(const std::string& site, const std::string& address, const std::string& http = "") {
+  States states;
+  RelayState& relay = *states.add_relays();
+  relay.set_name("a");
+  relay.mutable_site()->set_name(site);
+  wire::RelayAddress& lost = *relay.add_lost()->mutable_relay();
+  lost.set_name("b");
+  lost.set_address(address);
+  if (!http.empty()) (*relay.add_https() = lost).set_address(http);
+  return states;
+}
+
+// Each site, with the names of its silent relays.
+std::string silent_in(RegionPoller& poller) {
+  std::string text;
+  for (const auto& [site, poll] : poller.ask()) {
+    text += site + ":";
+    for (const SilentRelay& relay : poll.states.silent()) text += " " + relay.name();
+    text += ";";
+  }
+  return text;
+}
+
+TEST(RegionPoller, ASilentAddressIsASitesOnlyIfThatSiteListsIt) {
+  const Port leeds = free_port(), york = free_port();
+  const Port dead = free_port(), its_udp = free_port(), stranger = free_port();
+  const std::array servers{serve_state(leeds, bereaved("leeds", its_udp.address(), dead.address())),
+                           serve_state(york, bereaved("york", york.address()))};
+  const auto comes_to = [](const std::vector<Port>& given, const std::string& silent) {
+    Relays relays;
+    for (const Port& port : given) relays.addresses.push_back(port.address());
+    RegionPoller poller(relays);
+    std::string said;
+    EXPECT_TRUE(test::eventually([&] { return (said = silent_in(poller)) == silent; })) << said;
+  };
+  comes_to({leeds, dead}, ": b;");
+  comes_to({leeds, dead, york}, "leeds: b;york:;");
+  comes_to({leeds, stranger}, fmt::format("(unnamed): {};leeds: b;", stranger.address()));
+}
+
+TEST(Poller, AStateThatWatchersPassRoundGrowsOld) {
+  const Port port = free_port();
+  Monitor monitor;
+  Instant now(1h);
+  monitor.update(now, 0, {bereaved("", "")});
+  for (int round = 1; round <= 8; ++round) {
+    const std::jthread watcher = serve_state(port, monitor.states(1s));
+    Poll poll;
+    ASSERT_TRUE(test::eventually(
+        [&] { return !(poll = Poller({{port.address()}}).ask()).answered.empty(); }));
+    EXPECT_EQ(poll.states.relays_size(), round <= 6 ? 1 : 0) << round;
+    monitor.update(now += 1s, 0, poll);
+  }
+}
+
+TEST(HttpServer, AReplyThatWaitsHoldsUpNoOther) {
+  const Port port = free_port();
+  std::promise<void> began, may_end;
+  const std::jthread server = serve_http(port, [&](std::string_view path, auto) {
+    if (path == "/quick") return HttpReply{};
+    return HttpReply{.later = [&] {
+      began.set_value();
+      may_end.get_future().wait();
+      return HttpReply{200, "at last"};
+    }};
+  });
+  auto slow = std::async(std::launch::async, get, port, "/slow");
+  began.get_future().wait();
+  EXPECT_TRUE(get(port, "/quick"));
+  may_end.set_value();
+  EXPECT_EQ(slow.get().value(), "at last");
+}
+
+TEST(Status, AsksAgainWhileTwoRelaysHearTwoBootsOfOneRobot) {
+  const std::array ports{free_port(), free_port()};
+  std::list<std::jthread> relays;
+  for (const Port& port : ports) {
+    relays.push_back(serve_http(port, [&port, ticks = 0](auto, auto) mutable {
+      States states;
+      states.add_relays()->set_name(port.address());
+      RobotState& robot = *states.mutable_relays(0)->add_robots();
+      robot.set_boot(port.bound.port);
+      robot.mutable_rates();
+      robot.mutable_telemetry()->set_ticks(ticks += 50);
+      return HttpReply{200, states.SerializeAsString()};
+    }));
+  }
+  EXPECT_TRUE(test::eventually([&] {
+    const Result<Status> status = fleet_status({{ports[0].address(), ports[1].address()}}, {});
+    return status && status->text.find("Two running robots use one key") != std::string::npos;
+  }));
 }
 
 TEST(Status, FailsIfAWatcherAnswersAndNoRelayDoes) {

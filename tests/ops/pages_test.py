@@ -184,6 +184,31 @@ class Pages(unittest.TestCase):
             self.until('typeof floor === "object" && floor.robots?.name.length === 30')
             self.expect_sound('region-site.png', f'{url}sites/york/')
 
+    def test_a_sites_page_names_its_site_and_finds_a_robot_by_its_printed_name(self) -> None:
+        sites = [f'{name}={big_relay.serve(big_relay.moving(4))}' for name in ('leeds', 'york')]
+        with serving('watch', *sites, '--listen', '127.0.0.1:0') as (url, _):
+            self.browser.get(f'{url}sites/york')
+            self.wait_for('site', 'york')
+            self.assertIn('york', self.browser.title)
+            name = big_relay.robot_name(1)
+            self.browser.find_element('id', 'find').send_keys(f'york/{name}', Keys.ENTER)
+            self.wait_for('robot', f'{name} is ')
+            self.expect_sound('site.png', url)
+            self.become_phone()
+            self.expect_sound('site-phone.png', url)
+            self.browser.find_element('id', 'site').click()
+            self.until('document.getElementById("sites")?.textContent.includes("leeds")')
+
+    def test_a_site_with_no_relay_leads_the_regions_page(self) -> None:
+        hull = big_relay.serve(lambda: big_relay.state(4, 0, halted=2))
+        york = big_relay.serve(lambda: b'')
+        with serving('watch', f'hull={hull}', f'york={york}', '--listen', '127.0.0.1:0') as (
+                url, _):
+            self.browser.get(url)
+            self.wait_for('sites', 'hull')
+            self.assertIn('york: No relay answers', self.text('cause'))
+            self.assertEqual(self.browser.find_element('css selector', '#sites a').text, 'york')
+
     def test_a_report_stands_alone_and_marks_its_faults(self) -> None:
         faults = KILL_SERVERS.format(at=3.9, which=0) + KILL_SERVERS.format(at=12, which='0-5')
         subprocess.run([LEASH, 'sim', *self.scenario(16, faults)], check=True,
@@ -395,6 +420,16 @@ class Pages(unittest.TestCase):
             self.state = before
             self.until(f'byId("orders").hidden && {shaded} < 0.05')
 
+    def test_each_robot_that_does_not_obey_is_listed_and_its_panel_names_the_order(self) -> None:
+        with self.watching(4, ordered=True) as url:
+            self.wait_for('orders-list', '1 of 2 robots obey')
+            self.browser.find_element('css selector', '#orders summary').click()
+            self.wait_for_refresh()
+            self.browser.find_element('css selector', '#orders button').click()
+            self.wait_for('robot', 'Not known to obey: 00000000-7 (hold)')
+            self.assertIn('r271', self.text('robot'))
+            self.expect_sound('disobedient.png', url)
+
     def test_versions_and_shadows_stand_side_by_side(self) -> None:
         cells = '''return [...document.querySelectorAll(`#${arguments[0]} tr`)].slice(1)
             .map((row) => [...row.cells].map((cell) => cell.textContent).join('|'))'''
@@ -470,6 +505,14 @@ class Pages(unittest.TestCase):
             self.browser.get(url)
             self.wait_for('cause', 'no robot is connected')
             self.assertEqual((self.text('verdict'), status(url)[0]), ('Not known', 4))
+
+    def test_a_held_robot_that_rolls_is_shown_at_its_odometrys_speed(self) -> None:
+        with self.watching(4, held=4, rolling=1):
+            self.js('pick(floor.robots.name[0])')
+            self.wait_for('robot', 'epoch')
+            self.assertRegex(self.text('robot'), r'0\.40 m/s.* by its odometry.* boot: 7 m')
+            self.js('pick(floor.robots.name[1])')
+            self.wait_for('robot', 'by its commands')
 
     def test_escape_ends_a_search_before_it_closes_the_robot(self) -> None:
         with self.watching(40):

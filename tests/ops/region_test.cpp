@@ -119,5 +119,118 @@ TEST_F(Pooled, ALineIsThinOnlyIfMostServersQueue) {
   EXPECT_EQ(json["sites"][1]["line"], "well");
 }
 
+TEST_F(Pooled, ASitesOwnPageHasTheVerdictThatTheRegionGivesIt) {
+  for (RelayState& one : *states_.mutable_relays()) one.mutable_site()->set_name("leeds");
+  region_after([] {});
+  EXPECT_EQ(region_.find("york")->findings().front().cause, "wrong_site");
+}
+
+TEST_F(Pooled, ASharedLossHidesNoLossOfASitesOwn) {
+  first_servers(1, [](ServerState& server) { server.set_silent_ms(4000); });
+  first_servers(20, [](ServerState& server) { server.set_known_ms(60'000); });
+  const Json json = region_after([&] {
+    for (int i = 0; i < 10; ++i) {
+      ServerState& own = *relay(0).add_servers() = relay(0).servers(0);
+      own.set_name("own" + std::to_string(i));
+      own.set_pool("local");
+      own.set_shared(false);
+    }
+  });
+  EXPECT_EQ(json["verdict"]["level"], "fault");
+  EXPECT_EQ(json["findings"].size(), 2) << json["findings"];
+  EXPECT_THAT(json["findings"].dump(), testing::HasSubstr("york: The pool local has lost 10"));
+}
+
+TEST_F(Pooled, ASiteThatNeverHeardThePoolIsCutOffUnlessItMayNotBorrow) {
+  first_servers(20, [](ServerState& server) { server.set_known_ms(60'000); });
+  const Json json = region_after([&] {
+    first_servers(20, [](ServerState& server) {
+      server.clear_pool();
+      server.clear_shared();
+    });
+    relay(0).mutable_site()->set_name("york");
+    relay(0).mutable_site()->set_planned_slots(4);
+    relay(0).mutable_site()->set_max_slots(100);
+  });
+  EXPECT_EQ(json["verdict"]["cause"], "line_cut");
+  Monitor alone;
+  relay(0).set_short_of_slots(true);
+  alone.update(now_, 0, {states_});
+  EXPECT_EQ(alone.findings().front().cause, "pools_silent");
+  relay(0).mutable_site()->set_max_slots(0);
+  alone.update(now_ + 1s, 0, {states_});
+  EXPECT_EQ(alone.findings().front().cause, "pool_short");
+}
+
+TEST_F(Pooled, ASharedServerAtTheSiteHidesNoCutLine) {
+  first_servers(20, [](ServerState& server) { server.set_known_ms(60'000); });
+  for (const int each : {0, 1}) relay(each).mutable_servers(19)->set_pool("shed");
+  const Json json = region_after(
+      [&] { first_servers(19, [](ServerState& server) { server.set_silent_ms(4000); }); });
+  EXPECT_EQ(json["sites"][0]["line"], "cut");
+  EXPECT_EQ(json["findings"].size(), 1) << json["findings"];
+}
+
+TEST_F(Pooled, NorDoesANearReplicaOfTheSamePool) {
+  first_servers(19, [](ServerState& server) { server.set_least_round_trip_us(20'000); });
+  const Json json = region_after(
+      [&] { first_servers(19, [](ServerState& server) { server.set_silent_ms(4000); }); });
+  EXPECT_EQ(json["sites"][0]["line"], "cut");
+}
+
+TEST_F(Pooled, ASiteWithNoRelayRanksWorst) {
+  for (RobotState& one : *relay(0).mutable_robots()) one.set_silent_ms(4000);
+  region_.update(now_, 0, {{"hull", {states_}}, {"york", {}}});
+  ASSERT_EQ(region_.find("hull")->findings().front().level, Level::kFault);
+  EXPECT_EQ(region_json(region_)["verdict"]["cause"], "no_relay");
+}
+
+TEST_F(Pooled, AFarewellThatOneSiteHeardHoldsForTheRegion) {
+  first_servers(20, [](ServerState& server) { server.set_known_ms(3'600'000); });
+  first_servers(1, [](ServerState& server) { server.set_boot(7); });
+  States leeds = states_;
+  leeds.mutable_relays(0)->mutable_servers(0)->set_leaving(true);
+  region_.update(now_, 0, {{"leeds", {leeds}}, {"york", {}}});
+  for (RelayState& one : *leeds.mutable_relays()) one.mutable_servers()->DeleteSubrange(0, 1);
+  region_.update(now_ += 5min, 0, {{"leeds", {leeds}}, {"york", {}}});
+  first_servers(1, [](ServerState& server) { server.set_silent_ms(300'000); });
+  region_.update(now_ += 1s, 0, {{"leeds", {leeds}}, {"york", {states_}}});
+  EXPECT_EQ(region_json(region_)["verdict"]["cause"], "none");
+}
+
+// Whether each new replica comes before the old one drains.
+class Rollout : public Pooled, public testing::WithParamInterface<bool> {
+ protected:
+  void start(const std::string& name) {
+    for (RelayState& one : *states_.mutable_relays()) {
+      (*one.add_servers() = one.servers(0)).set_name(name);
+    }
+    for (int round = 0; round < 5; ++round) next();
+  }
+  void drain_first() {
+    first_servers(1, [](ServerState& server) { server.set_leaving(true); });
+    next();
+    for (RelayState& one : *states_.mutable_relays()) one.mutable_servers()->DeleteSubrange(0, 1);
+    for (int round = 0; round < 60; ++round) next();
+  }
+};
+
+TEST_P(Rollout, MakesUpForNoDeadReplica) {
+  drop_last_server();
+  for (const char* name : {"new-1", "new-2"}) {
+    if (GetParam()) start(name);
+    drain_first();
+    if (!GetParam()) start(name);
+    EXPECT_EQ(next_verdict(), "warning capacity_lost");
+  }
+  start("replacement");
+  EXPECT_EQ(next_verdict(), "well none");
+  now_ += 1min;
+  drain_first();
+  EXPECT_EQ(next_verdict(), "well none") << "the pool has been scaled down";
+}
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutASurge, Rollout, testing::Bool());
+
 }  // namespace
 }  // namespace leash::ops

@@ -63,6 +63,7 @@ void Control::enter(const Event& event) {
   for (robot::TimedStop stop; options_.take_timed_stop && options_.take_timed_stop(stop);) {
     robot_->pilot().on_timed_stop(board_.now(), stop);
   }
+  if (options_.measured_m) robot_->set_measured(options_.measured_m());
   const std::optional<robot::Fix> fix = whereabouts_.fix(board_.now());
   robot_->set_fix(fix);
   if (options_.on_unseen) options_.on_unseen(whereabouts_.unseen_m());
@@ -245,6 +246,10 @@ void Control::on_log_done(const LogLoop::Outcome& outcome) {
   if (!outcome.durable) {
     warn("the robot takes no plans while its log fails: " + outcome.durable.error().message);
   }
+}
+
+void Control::on_log_space(const LogLoop::Outcome& outcome) {
+  if (robot_) robot_->set_log_space(outcome.bytes_written, outcome.bytes_free);
 }
 
 void Control::on_link_up(Instant /*now*/, LinkId link, const wire::Identity& peer) {

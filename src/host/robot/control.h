@@ -60,6 +60,7 @@ struct RobotOptions {
   Recorder::Film film;                         // Each frame.
   Recorder::OnHalt on_halt;                    // That is worth a clip.
   std::function<bool(robot::TimedStop&)> take_timed_stop;
+  std::function<std::optional<double>()> measured_m;  // As in CheckedBase.
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.
@@ -102,6 +103,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   // The motor loop has a report that should not wait.
   void on_doorbell();
   void on_log_done(const LogLoop::Outcome& outcome);
+  void on_log_space(const LogLoop::Outcome& outcome);
 
   // These read the board's clock afresh, since reports may have come after `now`.
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;

@@ -267,6 +267,7 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   options.standing = [this](bool only_at_rest) {
     return fmt::to_string(fmt::join(restraints_.standing(only_at_rest), "; "));
   };
+  options.measured_m = [this] { return base_.measured_m(); };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.on_unseen = [this](double metres) { unseen_m_ = metres; };

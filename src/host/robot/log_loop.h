@@ -32,6 +32,12 @@ class LogLoop {
     measure_space();
   }
 
+  // Others may fill the disk while the robot writes nothing.
+  Outcome look() {
+    measure_space();
+    return {{}, writer_.bytes_written(), bytes_free_};
+  }
+
  private:
   void measure_space() { bytes_free_ = disk_.free_bytes().value_or(0); }
 

@@ -5,6 +5,11 @@
 #include "host/entropy.h"
 
 namespace leash::host {
+namespace {
+
+constexpr Duration kDiskLookPeriod = 5s;
+
+}  // namespace
 
 RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, MotorBase& base,
                      RobotOptions options, io::Warn warn)
@@ -14,7 +19,17 @@ RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, Mot
       doorbell_(loop, [this] { control()->on_doorbell(); }),
       control_(*this, network, std::move(options), BootId{entropy()}, entropy(), std::move(warn)) {
   log_thread_.insist([this, &disk] { log_.emplace(disk, io::kernel_boot()); });
+  disk_timer_.set(loop_.clock().now() + kDiskLookPeriod);
   leave();
+}
+
+void RobotHost::look_at_disk() {
+  log_thread_.insist([this] {
+    loop_.post([this, outcome = log_->look()] {
+      control_.on_log_space(outcome);
+      disk_timer_.set(now() + kDiskLookPeriod);
+    });
+  });
 }
 
 void RobotHost::leave() {

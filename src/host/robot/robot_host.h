@@ -52,6 +52,7 @@ class RobotHost final : public wire::Node, private Board {
 
  private:
   void leave();
+  void look_at_disk();
 
   [[nodiscard]] Instant now() const override { return loop_.clock().now(); }
   [[nodiscard]] WallTime wall_clock() const override { return loop_.clock().wall(); }
@@ -64,6 +65,7 @@ class RobotHost final : public wire::Node, private Board {
   io::Loop& loop_;
   MotorBase& base_;
   io::Timer timer_;
+  io::Timer disk_timer_{loop_, [this] { look_at_disk(); }};
   Doorbell doorbell_;
   std::optional<LogLoop> log_;  // Only its thread touches it.
   Outlet log_thread_{{}, "leash-log"};

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "ops/fleet/keyrings.h"
 #include "ops/fleet/overview.h"
 #include "ops/fleet/verdict.h"
 #include "ops/poller.h"
@@ -22,33 +23,36 @@ class Monitor {
   };
 
   Monitor() = default;
+  // Of one site among several.
+  explicit Monitor(std::string site) : site_(std::move(site)) {}
   Monitor(const Monitor&) = delete;
   Monitor& operator=(const Monitor&) = delete;
 
   // `now` rises from call to call, and `unix_s` only labels the history.
-  void update(Instant now, double unix_s, Poll round);
+  void update(Instant now, double unix_s, Poll round, const Surroundings& region = {});
+  // One that only a comparison with other sites shows. It lasts until the next update.
+  void add(Finding finding);
 
   // These hold until the next update.
   [[nodiscard]] const Poll& round() const { return round_; }
   [[nodiscard]] const Overview& fleet() const { return *fleet_; }
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const std::deque<Sample>& history() const { return history_; }
-  // From which another Monitor comes to the same verdict.
-  [[nodiscard]] States states() const {
-    States states = round_.states;
-    states.set_gathered(true);
-    states.clear_missing();
-    for (auto& [relay, missing] : registry_.missing()) *states.add_missing() = std::move(missing);
-    return states;
-  }
+  // From which another Monitor comes to the same verdict. `age` has passed since the round began.
+  [[nodiscard]] States states(Duration age = {}) const;
 
  private:
   static constexpr std::size_t kSamples = 600;
 
   // A relay's last minute of calls did happen, though it has stopped answering.
   void keep_outcomes(Instant now);
+  // Nor does its silence end an order.
+  void keep_orders();
 
+  std::string site_;
   Poll round_;
+  KeyringMemory keyrings_;
+  std::vector<wire::Order> orders_;
   // When each relay process last answered, and its calls as of then.
   std::map<std::pair<std::string, std::uint64_t>, std::pair<Instant, std::vector<Outcomes>>> calls_;
   Registry registry_;

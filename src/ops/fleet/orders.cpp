@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "log/hindrance.h"
 #include "ops/fleet/trouble.h"
 #include "orders/order.h"
 
@@ -21,17 +22,28 @@ struct InForce {
   std::size_t obeying = 0;
   std::vector<std::string> others;
   std::set<std::string> lacking;  // Relays that steer without it.
+  bool is_stale = false;          // It was in force when a relay last knew.
 };
 
-// Such a relay knows only which of its robots obey the order. The rest may be anywhere.
-void add_robots_of_lacking_relays(const Overview& fleet, InForce& one) {
+// A relay that lacks the order knows only which of its robots obey it, and a robot that fell silent
+// before the order has said nothing of it. Either may be anywhere.
+void add_uncounted_robots(const Overview& fleet, InForce& one) {
   const std::string id = orders::id_text(*one.order);
   for (const auto& [name, robot] : fleet.registry.robots()) {
-    if (one.lacking.contains(robot.relay) && !robot.state.has_sign_off() &&
-        orders::selects(*one.order, name) && std::ranges::count(robot.state.obeys(), id) == 0) {
+    const RobotState& state = robot.state;
+    if (state.has_sign_off() || (is_heard(state) && !one.lacking.contains(robot.relay))) continue;
+    if (orders::selects(*one.order, name) &&
+        std::ranges::count(state.obeys(), id) + std::ranges::count(state.disobeys(), id) == 0) {
       one.others.push_back(as_text(name));
     }
   }
+}
+
+// Its commands are at rest, and its wheels are not.
+bool rolls_on(const RobotState& robot) {
+  const int hindrance = robot.telemetry().hindrance();
+  return (log::is_base_fault(hindrance) || hindrance == log::Hindrance::BASE_ASTRAY) &&
+         robot.rates().metres_per_s() == 0 && robot.rates().measured_m_s() > 0;
 }
 
 std::vector<InForce> in_force(const Overview& fleet) {
@@ -47,15 +59,27 @@ std::vector<InForce> in_force(const Overview& fleet) {
       one.lacking.erase(relay.name());
     }
   }
+  for (const wire::Order& order : fleet.states.last_orders()) {
+    InForce& one = by_id[orders::id_text(order)];
+    if (one.order == nullptr) one = {.order = &order, .is_stale = true};
+  }
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (robot.state.has_sign_off()) continue;
-    for (const std::string& id : robot.state.obeys()) ++by_id[id].obeying;
+    for (const std::string& id : robot.state.obeys()) {
+      InForce& one = by_id[id];
+      if (one.order != nullptr && orders::holds(*one.order) && rolls_on(robot.state)) {
+        one.others.push_back(as_text(name));
+      } else {
+        ++one.obeying;
+      }
+    }
     for (const std::string& id : robot.state.disobeys()) by_id[id].others.push_back(as_text(name));
   }
   std::vector<InForce> all;
   for (InForce& one : std::views::values(by_id)) {
-    if (!one.lacking.empty()) add_robots_of_lacking_relays(fleet, one);
-    if (one.order != nullptr) all.push_back(std::move(one));
+    if (one.order == nullptr) continue;
+    add_uncounted_robots(fleet, one);
+    all.push_back(std::move(one));
   }
   std::ranges::stable_sort(all, {},
                            [](const InForce& one) { return one.order->given().unix_ms(); });
@@ -95,7 +119,7 @@ void add_orders(const relay::OrdersView& orders, RelayState& state) {
 
 Json orders_json(const Overview& fleet) {
   Json list = Json::array();
-  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
+  for (const auto& [order, obeying, others, lacking, is_stale] : in_force(fleet)) {
     list.push_back({{"id", orders::id_text(*order)},
                     {"verb", orders::verb_of(*order)},
                     {"what", as_text(orders::describe_action(*order))},
@@ -106,7 +130,9 @@ Json orders_json(const Overview& fleet) {
                     {"unix_s", order->given().unix_ms() / 1000},
                     {"area", order->robots().area()},
                     {"obeying", obeying},
-                    {"not_obeying", others.size()}});
+                    {"not_obeying", others.size()},
+                    {"not_obeying_robots", others},
+                    {"stale", is_stale}});
   }
   return list;
 }
@@ -114,17 +140,24 @@ Json orders_json(const Overview& fleet) {
 Json orders_json(const Region& region) {
   Json all = Json::array();
   for (const SiteSums& site : region.sites()) {
-    for (const Json& order : orders_json(*site.fleet)) {
-      const auto known = std::find_if(all.begin(), all.end(),
-                                      [&](const Json& one) { return one["id"] == order["id"]; });
+    for (Json& order : orders_json(*site.fleet)) {
+      const Json robots = std::exchange(order["not_obeying_robots"], Json::array());
+      auto known = std::find_if(all.begin(), all.end(),
+                                [&](const Json& one) { return one["id"] == order["id"]; });
       if (known == all.end()) {
-        all.emplace_back(order)["in_force_at"].push_back(site.name);
-        continue;
+        order["in_force_at"] = Json::array();
+        known = all.insert(all.end(), order);
+      } else {
+        for (const char* count : {"obeying", "not_obeying"}) {
+          (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
+        }
       }
+      for (const Json& robot : robots) {
+        (*known)["not_obeying_robots"].push_back(site.name + "/" + robot.get<std::string>());
+      }
+      if (order["stale"] == true) continue;
+      (*known)["stale"] = false;
       (*known)["in_force_at"].push_back(site.name);
-      for (const char* count : {"obeying", "not_obeying"}) {
-        (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
-      }
     }
   }
   for (Json& order : all) {
@@ -147,9 +180,10 @@ std::string orders_text(const Json& orders) {
   for (const Json& order : orders) {
     const auto word = [&](const char* key) { return order[key].get<std::string>(); };
     const std::size_t obeying = order["obeying"];
-    text += fmt::format("Order     {}  {}: {}. By {}: {}. {} of {} robots obey.\n", word("id"),
+    text += fmt::format("Order     {}  {}: {}. By {}: {}. {} of {} robots obey.{}\n", word("id"),
                         word("what"), word("whom"), word("by"), word("why"), obeying,
-                        obeying + order["not_obeying"].get<std::size_t>());
+                        obeying + order["not_obeying"].get<std::size_t>(),
+                        order["stale"] == true ? " That is as last heard." : "");
   }
   return text;
 }
@@ -173,7 +207,8 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
            fmt::format("{} cannot save orders: {}.", name, as_text(relay.orders_unsaved()))});
     }
   }
-  for (const auto& [order, obeying, others, lacking] : in_force(fleet)) {
+  for (const auto& [order, obeying, others, lacking, is_stale] : in_force(fleet)) {
+    if (is_stale) continue;
     if (!lacking.empty()) {
       findings.push_back(
           {Level::kWarning, "orders_differ",
@@ -220,8 +255,7 @@ void compare_orders(std::vector<SiteSums>& sites) {
   for (SiteSums& site : std::views::filter(sites, knows_its_orders)) {
     for (const auto& [id, spread] : regional) {
       if (spread.sites.contains(site.name)) continue;
-      site.findings.insert(
-          site.findings.begin(),
+      site.monitor->add(
           {Level::kFault, "orders_differ",
            fmt::format("Order {0} ({1}) is for the whole region, and is in force at {2}, but not "
                        "here. Run `leash order repeat {0}`, or `leash order lift {0}`.",

@@ -35,7 +35,7 @@ Figures figures_of(const Registry& registry, bool any_unheard) {
     if (wants_to_move(robot)) waits_ms.push_back(robot.waited_ms());
     if (!robot.has_rates()) continue;
     ++rated;
-    metres_per_s += robot.rates().metres_per_s();
+    metres_per_s += speed_of(robot);
     wanting += robot.rates().wanting_share();
     fresh += robot.rates().fresh_share();
   }
@@ -124,8 +124,9 @@ ShortPool short_pool_of(const Overview& fleet) {
 
 }  // namespace
 
-Overview::Overview(const States& round, const Registry& all)
-    : states(round), registry(all), unseen(unseen_relays(round)) {
+Overview::Overview(const States& round, const Registry& all, std::string watched_as,
+                   const SharedServers& shared)
+    : states(round), registry(all), site(std::move(watched_as)), unseen(unseen_relays(round)) {
   if (unseen.empty()) served = versions_in(states);
 
   std::map<std::string_view, std::size_t> steered;
@@ -136,7 +137,7 @@ Overview::Overview(const States& round, const Registry& all)
     ++robots_by_state[state_of(robot.state)];
     if (is_heard(robot.state)) ++steered[robot.relay];
     if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
-    if (has_task(robot.state)) ++robots_with_tasks;
+    if (should_work(robot.state)) ++robots_with_tasks;
     for (bool worst = true; Trouble & trouble : troubles_of(robot.state, served)) {
       (std::exchange(worst, false) ? troubles : lesser_troubles).push_back(std::move(trouble));
     }
@@ -156,7 +157,9 @@ Overview::Overview(const States& round, const Registry& all)
     const std::size_t its = steered[relay.name()];
     const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new() && !relay.just_woke();
     relays.push_back({&relay, its,
-                      its + relay.standbys() == 0 && relay.open() && !in_reserve(relay) && found &&
+                      its + relay.standbys() == 0 &&
+                          std::ranges::none_of(relay.robots(), is_heard) && relay.open() &&
+                          !in_reserve(relay) && found &&
                           std::pow(passed_over, settled) < kLeastChance,
                       any_hears && hears_nobody(relay) && !relay.draining() &&
                           relay.up_ms() > kRelayFoundMs && !relay.just_woke()});
@@ -167,19 +170,20 @@ Overview::Overview(const States& round, const Registry& all)
   const bool may_be_elsewhere = !unseen.empty() && up > kRelaysOfAServer;
   for (const auto& [name, server] : registry.servers()) {
     const bool unheard = ops::health_of(server.state) == kServerUnheard;
-    if (server.state.leaving() || (unheard && may_be_elsewhere)) continue;
+    if (unheard && may_be_elsewhere) continue;
     remembered.push_back(&server.state);
+    if (server.state.leaving()) continue;
     if (!unheard || server.state.pool().empty()) servers.push_back(&server.state);
   }
   pools = pools_of(remembered);
   add_loans(states, pools);
-  line = line_to(remembered, states);
   slowdown = slowdown_of(servers);
   const auto is_well = [](const ServerState* server) { return ops::health_of(*server) == 0; };
   if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots) &&
       std::ranges::any_of(servers, is_well)) {
     short_pool = short_pool_of(*this);
   }
+  line = line_to(remembered, states, shared, short_pool.has_value());
 }
 
 std::size_t Overview::health_of(const ServerState& server) const {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ops/fleet/line.h"
 #include "ops/fleet/pools.h"
 #include "ops/fleet/registry.h"
 #include "ops/fleet/trouble.h"
@@ -50,6 +51,15 @@ struct Slowdown {
   std::uint32_t best_ms = 0;
 };
 
+// What a site is judged by, beyond its own relays' word.
+struct Surroundings {
+  SharedServers shared;
+  std::set<std::uint64_t> drained;  // Boots of servers.
+};
+
+// Beside named sites, it has the relays whose keyring names none, or that have never answered.
+inline constexpr std::string_view kUnnamedSite = "(unnamed)";
+
 // It points into what it is made from.
 struct Overview {
   struct Relay {
@@ -59,13 +69,15 @@ struct Overview {
     bool cut_off = false;    // It hears nobody at all, while other relays do.
   };
 
-  Overview(const States& round, const Registry& all);
+  Overview(const States& round, const Registry& all, std::string watched_as = "",
+           const SharedServers& shared = {});
 
   // An index into kServerHealths, in the light of the whole fleet.
   [[nodiscard]] std::size_t health_of(const ServerState& server) const;
 
   const States& states;
   const Registry& registry;
+  std::string site;  // Empty if it is watched by itself.
   std::set<std::string_view> unseen;
   std::vector<Relay> relays;
   std::vector<const ServerState*> servers;  // Without those that drained, or silent replicas.

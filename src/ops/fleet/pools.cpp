@@ -3,25 +3,84 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
 #include <vector>
 
+#include "ops/fleet/registry.h"
 #include "ops/names.h"
 #include "wire/site.h"
 
 namespace leash::ops {
 namespace {
 
-constexpr double kThinLineQueuesS = 0.015;
-constexpr double kThinLineLoses = 0.03;
+// A rollout drains a replica soon after its successor has come, or starts the successor later.
+constexpr std::uint64_t kDrainFollowsWithinMs = 30'000;
+constexpr std::uint64_t kSuccessorFollowsWithinMs = 600'000;
 
 bool is_silent(const ServerState& server) { return health_of(server) == kServerUnheard; }
 
-// Few enough are below it that a link or two which have carried little do not decide.
-double lower_quartile(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 4];
-}
+// What a pool lacks through deaths. A replica that succeeds a drained one makes up for none.
+class Loss {
+ public:
+  // `size` is what each replica counts for.
+  Loss(Servers replicas, const auto& size) {
+    using Event = std::pair<void (Loss::*)(std::uint64_t), std::uint64_t>;
+    std::multimap<std::uint64_t, Event, std::greater<>> events;  // By how long ago.
+    for (const ServerState* replica : replicas) {
+      const std::uint64_t its = std::invoke(size, *replica), heard_ms = replica->silent_ms();
+      events.emplace(std::max(replica->known_ms(), heard_ms) + 1, Event{&Loss::on_arrival, its});
+      if (replica->leaving() || is_silent(*replica)) {
+        events.emplace(heard_ms,
+                       Event{replica->leaving() ? &Loss::on_drain : &Loss::on_death, its});
+      }
+    }
+    for (const auto& [ago_ms, event] : events) {
+      pass_to(ago_ms);
+      (this->*event.first)(event.second);
+    }
+    pass_to(0);
+  }
+
+  [[nodiscard]] std::uint64_t lost() const { return lost_; }
+  [[nodiscard]] bool is_open() const { return lost_ + made_up_.size > 0; }
+
+ private:
+  struct Recent {
+    std::uint64_t size = 0;
+    std::uint64_t ago_ms = 0;
+  };
+
+  // Takes as much as it can from both.
+  static std::uint64_t offset(std::uint64_t& one, std::uint64_t& other) {
+    const std::uint64_t both = std::min(one, other);
+    one -= both;
+    other -= both;
+    return both;
+  }
+
+  void add(Recent& to, std::uint64_t size) const {
+    if (size > 0) to = {to.size + size, ago_ms_};
+  }
+  void pass_to(std::uint64_t ago_ms) {
+    ago_ms_ = ago_ms;
+    if (made_up_.ago_ms > ago_ms + kDrainFollowsWithinMs) made_up_ = {};
+    if (vacant_.ago_ms > ago_ms + kSuccessorFollowsWithinMs) vacant_ = {};
+  }
+  void on_death(std::uint64_t size) { lost_ += size; }
+  void on_drain(std::uint64_t size) {
+    lost_ += offset(size, made_up_.size);
+    if (lost_ > 0) add(vacant_, size);
+  }
+  void on_arrival(std::uint64_t size) {
+    offset(size, vacant_.size);
+    add(made_up_, offset(size, lost_));
+  }
+
+  std::uint64_t ago_ms_ = 0;
+  std::uint64_t lost_ = 0;
+  Recent made_up_;
+  Recent vacant_;  // By drains since a death.
+};
 
 // The most that replicas could lend a site. Its own pool has no cap, and needs one slot to start.
 double most_elastic_slots(const States& states) {
@@ -43,32 +102,24 @@ std::string pool_of(const ServerState& server) {
   return server.shared() ? "(shared)" : "(own)";
 }
 
-std::uint64_t slots_lost(Servers replicas) {
-  std::multimap<std::uint64_t, std::int64_t, std::greater<>> changes;  // By how long ago.
-  for (const ServerState* replica : replicas) {
-    if (replica->leaving()) continue;
-    const std::int64_t slots = replica->slots();
-    changes.emplace(std::max<std::uint64_t>(replica->known_ms(), replica->silent_ms()) + 1, slots);
-    if (is_silent(*replica)) changes.emplace(replica->silent_ms(), -slots);
-  }
-  std::int64_t slots = 0, most = 0;
-  for (const std::int64_t change : std::views::values(changes))
-    most = std::max(most, slots += change);
-  return most - slots;
-}
+bool is_loss_open(Servers replicas) { return Loss(replicas, &ServerState::slots).is_open(); }
 
 std::map<std::string, PoolSums> pools_of(Servers servers) {
   std::map<std::string, PoolSums> pools;
   std::map<std::string, std::vector<const ServerState*>> replicas;
   for (const ServerState* server : servers) {
+    if (!server->pool().empty()) replicas[pool_of(*server)].push_back(server);
     if (server->leaving()) continue;
     PoolSums& pool = pools[pool_of(*server)];
-    if (!server->pool().empty()) replicas[pool_of(*server)].push_back(server);
+    pool.shared |= server->shared();
     if (is_silent(*server)) continue;
     ++pool.servers;
     pool.slots += server->slots();
   }
-  for (const auto& [name, its] : replicas) pools[name].lost = slots_lost(its);
+  for (auto& [name, pool] : pools) {
+    pool.lost = Loss(replicas[name], &ServerState::slots).lost();
+    if (pool.lost > 0) pool.lost_servers = Loss(replicas[name], [](auto&) { return 1; }).lost();
+  }
   return pools;
 }
 
@@ -93,27 +144,12 @@ std::string losses_of(const std::map<std::string, PoolSums>& pools) {
   return words.empty() ? "" : words + ". Replicas fell silent, and none has taken their place.";
 }
 
-Line line_to(Servers servers, const States& states) {
-  Line line;
-  std::vector<double> round_trips, queued, losses;
-  for (const ServerState* server : servers) {
-    if (!server->shared() || server->leaving()) continue;
-    line.state = Line::kSilent;
-    if (is_silent(*server)) continue;
-    round_trips.push_back(server->round_trip_us() / 1e6);
-    queued.push_back(round_trips.back() - server->least_round_trip_us() / 1e6);
-    losses.push_back(server->loss() > 0 ? server->loss() : 0);
-  }
-  if (round_trips.empty()) return line;
-  line.round_trip_s = lower_quartile(round_trips);
-  line.queued_s = lower_quartile(queued);
-  line.loss = lower_quartile(losses);
-  for (const RelayState& relay : states.relays()) {
-    if (relay.has_line_mbit_s()) line.mbit_s = line.mbit_s.value_or(0) + relay.line_mbit_s();
-  }
-  const bool thin = line.mbit_s || line.queued_s > kThinLineQueuesS || line.loss > kThinLineLoses;
-  line.state = thin ? Line::kThin : Line::kWell;
-  return line;
+bool tells_demand(const States& states) {
+  const auto tells = [](const RelayState& relay) {
+    return !relay.wanted().empty() || std::ranges::none_of(relay.robots(), wants_to_move);
+  };
+  return !states.relays().empty() && unseen_relays(states).empty() &&
+         std::ranges::all_of(states.relays(), tells);
 }
 
 std::map<std::string, SlotsWanted> slots_wanted(const States& states) {

@@ -14,8 +14,8 @@
 namespace leash::ops {
 namespace {
 
-// Sites notice a dead pool at different moments, and the last must not make the first seem cut off.
-constexpr std::uint32_t kHeardLaterByMs = 2000;
+// A site that was cut off may take a server for dead for so long.
+constexpr Duration kDrainKeptFor = 24h;
 
 std::pair<std::string, std::string> split_site(std::string_view given) {
   const std::size_t equals = given.find('=');
@@ -23,9 +23,9 @@ std::pair<std::string, std::string> split_site(std::string_view given) {
   return {std::string(given.substr(0, equals)), std::string(given.substr(equals + 1))};
 }
 
-SiteSums sums_of(const std::string& name, const Monitor& monitor) {
+SiteSums sums_of(const std::string& name, Monitor& monitor) {
   const Overview& fleet = monitor.fleet();
-  SiteSums site{name, &fleet, monitor.findings(), fleet.line};
+  SiteSums site{name, &fleet, &monitor};
   for (const RelayState& relay : fleet.states.relays()) {
     if (relay.has_site()) site.terms = relay.site();
     for (const Wanted& wanted : relay.wanted()) site.slots_wanted += wanted.slots();
@@ -33,61 +33,26 @@ SiteSums sums_of(const std::string& name, const Monitor& monitor) {
       (server.shared() ? site.borrowed_slots : site.own_slots) += server.lent();
     }
   }
-  const auto stray = std::ranges::find_if(fleet.states.relays(), [&](const RelayState& relay) {
-    return relay.has_site() && relay.site().name() != name;
-  });
-  if (stray != fleet.states.relays().end() && !name.empty() && name != kUnnamedSite) {
-    site.findings.insert(
-        site.findings.begin(),
-        {Level::kFault, "wrong_site",
-         fmt::format("An address that was given for this site leads to a relay of {}, so the "
-                     "figures are not this site's. Correct the address.",
-                     as_text(stray->site().name()))});
-  }
-  if (!fleet.relays.empty()) return site;
-  site.line = {};
-  const std::string why =
-      fleet.states.silent().empty() ? "" : as_text(fleet.states.silent(0).why());
-  site.findings.front().words = fmt::format(
-      "No relay answers ({}). {}", why,
-      name == kUnnamedSite ? "Give the address as SITE=HOST:PORT, so that its site is known."
-                           : "The site's line is cut or choked, or its relays are down.");
   return site;
 }
 
-// Replicas come and go, so they are known by their pool.
-std::string_view key_of(const ServerState& server) {
-  return server.pool().empty() ? server.name() : server.pool();
+void for_each_server(Polls& round, const auto& visit) {
+  for (Poll& poll : std::views::values(round)) {
+    for (RelayState& relay : *poll.states.mutable_relays()) {
+      std::ranges::for_each(*relay.mutable_servers(), visit);
+      std::ranges::for_each(*relay.mutable_missing()->mutable_servers(), visit);
+    }
+    for (Missing& missing : *poll.states.mutable_missing()) {
+      std::ranges::for_each(*missing.mutable_servers(), visit);
+    }
+  }
 }
 
-void name_cut_lines(std::vector<SiteSums>& sites) {
-  std::map<std::string_view, std::uint32_t> heard_ms_ago;
-  for (const SiteSums& site : sites) {
-    if (site.fleet->relays.empty()) continue;
-    for (const ServerState* server : site.fleet->servers) {
-      if (!server->shared() || health_of(*server) == kServerUnheard) continue;
-      std::uint32_t& ago =
-          heard_ms_ago.try_emplace(key_of(*server), server->silent_ms()).first->second;
-      ago = std::min(ago, server->silent_ms());
-    }
-  }
-  for (SiteSums& site : sites) {
-    if (site.line.state != Line::kSilent) continue;
-    std::int64_t here_ms = UINT32_MAX, elsewhere_ms = UINT32_MAX;
-    for (const auto& [name, server] : site.fleet->registry.servers()) {
-      const auto heard = heard_ms_ago.find(key_of(server.state));
-      if (!server.state.shared() || heard == heard_ms_ago.end()) continue;
-      here_ms = std::min<std::int64_t>(here_ms, server.state.silent_ms());
-      elsewhere_ms = std::min<std::int64_t>(elsewhere_ms, heard->second);
-    }
-    if (here_ms - elsewhere_ms < kHeardLaterByMs) continue;
-    site.line.state = Line::kCut;
-    std::ranges::replace_if(
-        site.findings, [](const Finding& found) { return found.cause == "pools_silent"; },
-        Finding{Level::kFault, "line_cut",
-                "The site's line is cut, or its pools have no key that it takes: it hears no "
-                "shared server, while other sites hear the same ones."});
-  }
+// What is not known ranks as bad.
+auto badness_of(const SiteSums& site) {
+  const Overview& fleet = *site.fleet;
+  return std::tuple(site.findings().front().level, fleet.relays.empty(),
+                    -fleet.figures.fresh_share.value_or(fleet.robots_with_tasks > 0 ? 0 : 1));
 }
 
 }  // namespace
@@ -103,6 +68,7 @@ RegionPoller::RegionPoller(const Relays& relays) : follow_(relays.follow) {
   std::map<std::string, std::vector<std::string>> by_site;
   for (const std::string& given : relays.addresses) {
     auto [site, address] = split_site(given);
+    is_region_ |= !site.empty();
     by_site[site].push_back(std::move(address));
   }
   if (by_site.empty()) give("", {});
@@ -116,7 +82,12 @@ void RegionPoller::give(const std::string& site, std::vector<std::string> addres
 
 Polls RegionPoller::ask() {
   Polls round = ask_each();
-  if (round.contains("") && sort_out(round.at(""))) round = ask_each();
+  while (round.contains("") && sort_out(round.at(""))) round = ask_each();
+  if (round.size() == 1 && !is_region_) {
+    auto only = round.extract(round.begin());
+    only.key().clear();
+    round.insert(std::move(only));
+  }
   if (round.size() > 1 && round.contains("")) {
     round[std::string(kUnnamedSite)] = std::move(round.extract("").mapped());
   }
@@ -134,20 +105,38 @@ Polls RegionPoller::ask_each() {
   return round;
 }
 
+// Each address leads to one site, or is silent and known to be that site's.
+bool RegionPoller::is_one_cluster(const Poll& unnamed) const {
+  const auto sites = std::views::values(unnamed.sites);
+  const auto is_known = [&](const std::string& address) { return pollers_.at("").knows(address); };
+  return !is_region_ && given_.size() == 1 &&
+         std::set<std::string>(sites.begin(), sites.end()).size() == 1 &&
+         (!follow_ || std::ranges::all_of(given_.at(""), is_known));
+}
+
 // True if it has moved any address to a site.
-bool RegionPoller::sort_out(const Poll& unnamed) {
+bool RegionPoller::sort_out(Poll& unnamed) {
   std::vector<std::string> rest = given_.at("");
+  std::erase_if(unnamed.sites, [&](const auto& entry) {
+    const auto& [address, site] = entry;
+    return std::ranges::count(rest, address) == 0 ||
+           (!io::check_site_name(site) && site != kUnnamedSite);
+  });
+  is_region_ |= unnamed.from_region;
+  if (is_one_cluster(unnamed)) return false;
   std::map<std::string, std::vector<std::string>> found;
-  for (const auto& [address, site] : unnamed.sites) {
-    if (std::ranges::count(given_.at(""), address) == 0 || found.size() == wire::kMaxSites)
-      continue;
-    if (!io::check_site_name(site) && site != kUnnamedSite) continue;
+  const auto move = [&](const std::string& address, const std::string& site) {
+    if (found.size() == wire::kMaxSites) return;
     found[site].push_back(address);
     std::erase(rest, address);
+  };
+  for (const auto& [address, site] : unnamed.sites) move(address, site);
+  for (const std::string& address : std::vector(rest)) {
+    const auto owner = std::ranges::find_if(
+        pollers_, [&](auto& site) { return !site.first.empty() && site.second.knows(address); });
+    if (owner != pollers_.end()) move(address, owner->first);
   }
-  if (found.empty() || (found.size() == 1 && given_.size() == 1 && !unnamed.from_region)) {
-    return false;
-  }
+  if (found.empty()) return false;
   for (auto& [site, addresses] : found) {
     std::ranges::copy(given_[site], std::back_inserter(addresses));
     give(site, std::move(addresses));
@@ -157,18 +146,33 @@ bool RegionPoller::sort_out(const Poll& unnamed) {
   return true;
 }
 
+// A farewell that one relay heard holds everywhere.
+Surroundings Region::merge_servers(Instant now, Polls& round) {
+  std::erase_if(drained_, [&](const auto& boot) { return now - boot.second > kDrainKeptFor; });
+  Surroundings region;
+  for_each_server(round, [&](const ServerState& server) {
+    if (server.boot() == 0 || !(server.leaving() || drained_.contains(server.boot()))) return;
+    drained_[server.boot()] = now;
+    region.drained.insert(server.boot());
+  });
+  for_each_server(round, [&](ServerState& server) {
+    if (region.drained.contains(server.boot())) server.set_leaving(true);
+  });
+  for (const Poll& poll : std::views::values(round)) region.shared.add(poll.states);
+  return region;
+}
+
 void Region::update(Instant now, double unix_s, Polls round) {
   std::erase_if(monitors_, [&](const auto& entry) { return !round.contains(entry.first); });
+  const Surroundings region = merge_servers(now, round);
   sites_.clear();
   for (auto& [name, poll] : round) {
-    monitors_[name].update(now, unix_s, std::move(poll));
-    sites_.push_back(sums_of(name, monitors_[name]));
+    Monitor& monitor = monitors_.try_emplace(name, name).first->second;
+    monitor.update(now, unix_s, std::move(poll), region);
+    sites_.push_back(sums_of(name, monitor));
   }
-  name_cut_lines(sites_);
   compare_orders(sites_);
-  std::ranges::stable_sort(sites_, std::greater(), [](const SiteSums& site) {
-    return std::pair(site.findings.front().level, -site.fleet->figures.fresh_share.value_or(1));
-  });
+  std::ranges::stable_sort(sites_, std::greater(), badness_of);
   const std::map<std::string, PoolSums> pools = sum_pools();
   pools_.assign(pools.begin(), pools.end());
   std::ranges::stable_sort(pools_, std::greater(),
@@ -185,10 +189,11 @@ const Monitor* Region::find(const std::string& site) const {
 std::map<std::string, PoolSums> Region::sum_pools() const {
   std::map<std::string_view, const ServerState*> by_name;
   for (const Monitor& monitor : std::views::values(monitors_)) {
-    // Such a site cannot tell which have died since.
-    if (monitor.fleet().relays.empty() || monitor.fleet().line.state == Line::kSilent) continue;
+    if (monitor.fleet().relays.empty()) continue;
     for (const auto& [name, server] : monitor.fleet().registry.servers()) {
       if (!server.state.shared()) continue;
+      // Such a site cannot tell which have died since.
+      if (monitor.fleet().line.is_down() && health_of(server.state) == kServerUnheard) continue;
       const ServerState*& best = by_name[name];
       if (best == nullptr || server.state.silent_ms() < best->silent_ms()) best = &server.state;
     }
@@ -202,14 +207,18 @@ std::map<std::string, PoolSums> Region::sum_pools() const {
 void Region::sum_findings(const std::map<std::string, PoolSums>& pools) {
   findings_.clear();
   const std::string losses = losses_of(pools);
-  if (!losses.empty()) findings_.push_back({level_of_losses(pools), "capacity_lost", losses});
+  shared_verdict_ = {Level::kWell, "none"};
+  if (!losses.empty()) {
+    findings_.push_back(shared_verdict_ = {level_of_losses(pools), "capacity_lost", losses});
+  }
   std::size_t robots = 0;
   for (SiteSums& site : sites_) {
     robots += site.fleet->robots;
-    for (const Finding& finding : site.findings) {
-      if (finding.level == Level::kWell || (finding.cause == "capacity_lost" && !losses.empty())) {
-        continue;
-      }
+    for (const Finding& finding : site.findings()) {
+      const bool sets_level =
+          &finding == &site.findings().front() && finding.level > shared_verdict_.level;
+      const bool is_repeat = finding.of_shared_pools && !losses.empty() && !sets_level;
+      if (finding.level == Level::kWell || is_repeat) continue;
       findings_.push_back({finding.level, finding.cause, site.name + ": " + finding.words});
     }
   }

@@ -12,9 +12,6 @@
 
 namespace leash::ops {
 
-// Beside named sites, it has the relays whose keyring names none, or that have never answered.
-inline constexpr std::string_view kUnnamedSite = "(unnamed)";
-
 // "HOST:PORT", or "SITE=HOST:PORT".
 Result<> check_watched_address(std::string_view given);
 
@@ -23,17 +20,20 @@ using Polls = std::map<std::string, Poll>;
 
 class RegionPoller {
  public:
-  // An address that is given with no site belongs to the first that it answers for.
+  // An address that is given with no site belongs to the first that it answers for, or whose relays
+  // list it.
   explicit RegionPoller(const Relays& relays);
 
   Polls ask();
 
  private:
   void give(const std::string& site, std::vector<std::string> addresses);
-  bool sort_out(const Poll& unnamed);
+  bool sort_out(Poll& unnamed);
+  [[nodiscard]] bool is_one_cluster(const Poll& unnamed) const;
   Polls ask_each();
 
   bool follow_;
+  bool is_region_ = false;  // By the user's word, or a watcher's.
   std::map<std::string, std::vector<std::string>> given_;
   std::map<std::string, Poller> pollers_;
 };
@@ -41,12 +41,13 @@ class RegionPoller {
 struct SiteSums {
   std::string name;
   const Overview* fleet = nullptr;
-  std::vector<Finding> findings;  // Worst first.
-  Line line;
+  Monitor* monitor = nullptr;
   SiteTerms terms;
   std::uint64_t own_slots = 0;
   std::uint64_t borrowed_slots = 0;
   double slots_wanted = 0;
+
+  [[nodiscard]] const std::vector<Finding>& findings() const { return monitor->findings(); }
 };
 
 class Region {
@@ -64,8 +65,11 @@ class Region {
     return pools_;
   }
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
+  // On the shared pools, which are no one site's.
+  [[nodiscard]] const Finding& shared_verdict() const { return shared_verdict_; }
 
  private:
+  Surroundings merge_servers(Instant now, Polls& round);
   [[nodiscard]] std::map<std::string, PoolSums> sum_pools() const;
   void sum_findings(const std::map<std::string, PoolSums>& pools);
 
@@ -73,6 +77,8 @@ class Region {
   std::vector<SiteSums> sites_;
   std::vector<std::pair<std::string, PoolSums>> pools_;  // Only those that sites share.
   std::vector<Finding> findings_;
+  Finding shared_verdict_;
+  std::map<std::uint64_t, Instant> drained_;  // Boots of servers, and when each was last spoken of.
 };
 
 }  // namespace leash::ops

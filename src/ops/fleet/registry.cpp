@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -27,6 +28,7 @@ constexpr Duration kDoubledFor = 30s;
 // How far two relays' accounts of one moment can differ: a round's patience, and a snapshot's life.
 constexpr Duration kAccountsDiffer = 1s;
 constexpr Duration kClearlyLater = 500ms;
+constexpr Duration kDeadBootHeardFor = 3500ms;
 constexpr std::size_t kRunsRemembered = 4;
 constexpr Duration kRestartsWithin = 30s;  // Those between all the runs that are remembered.
 
@@ -42,6 +44,10 @@ std::optional<Rates> rates_between(const wire::Telemetry& then, const wire::Tele
   const double seconds = ticks * to_seconds(kTickPeriod);
   Rates rates;
   rates.set_metres_per_s(static_cast<float>(since(&wire::Telemetry::driven_mm) / 1e3 / seconds));
+  if (now.has_measured_mm()) {
+    rates.set_measured_m_s(
+        static_cast<float>(since(&wire::Telemetry::measured_mm) / 1e3 / seconds));
+  }
   rates.set_wanting_share(static_cast<float>(wanting / ticks));
   rates.set_fresh_share(static_cast<float>(since(&wire::Telemetry::fresh_ticks) / ticks));
   return rates;
@@ -60,6 +66,13 @@ auto authority(const ServerState& server, Instant heard) {
   return std::tuple(server.doubled(), !unheard, unheard ? heard : Instant(), server.leaving(),
                     server.loan_is_new() ? 0 : server.lent(), server.health(), server.latency_ms());
 }
+
+// Such a robot is not taken to be well just because its relay has gone out of sight.
+bool stood_in_trouble(const RobotState& robot) {
+  return robot.motion() == wire::HALTED ||
+         (robot.motion() == wire::WAITING && robot.cause() > wire::NO_TURN);
+}
+bool stood_in_trouble(const ServerState& /*server*/) { return false; }
 
 }  // namespace
 
@@ -108,6 +121,9 @@ void Registry::update(Instant now, const States& states, bool partial) {
   }
   for (auto& [name, server] : servers_) {
     server.state.set_silent_ms((now - server.heard) / 1ms);
+    std::erase_if(server.running, [&](auto& one) { return one.second.second != now; });
+    const auto has_lasted = [&](auto& one) { return now - one.second.first > kDeadBootHeardFor; };
+    if (std::ranges::count_if(server.running, has_lasted) > 1) server.state.set_doubled(true);
     // A drain is never undone, whichever relay missed it.
     const std::uint64_t boot = server.state.boot();
     std::erase_if(server.drained_boots, [&](std::uint64_t one) { return one == 0 || one != boot; });
@@ -121,7 +137,7 @@ void Registry::update(Instant now, const States& states, bool partial) {
   forget_replicas();
 }
 
-// One that died is kept only as evidence that its pool has yet to make up for it.
+// Those that have gone are kept only as evidence that their pool has yet to make up for a death.
 void Registry::forget_replicas() {
   std::map<std::string, std::vector<const ServerState*>> pools;
   for (const auto& [name, server] : servers_) {
@@ -129,14 +145,13 @@ void Registry::forget_replicas() {
   }
   std::set<std::string> whole;
   for (const auto& [pool, replicas] : pools) {
-    if (slots_lost(replicas) == 0) whole.insert(pool);
+    if (!is_loss_open(replicas)) whole.insert(pool);
   }
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.state.pool().empty() && server.listed != now_ &&
-           health_of(server.state) == kServerUnheard &&
-           (server.state.leaving() ? now_ - server.heard > kDrainToldFor
-                                   : whole.contains(server.state.pool()));
+           health_of(server.state) == kServerUnheard && whole.contains(server.state.pool()) &&
+           (!server.state.leaving() || now_ - server.heard > kDrainToldFor);
   });
 }
 
@@ -216,6 +231,7 @@ bool Registry::shows_doubling(Robot& robot, const std::string& relay,
   });
   run->relay = relay;
   run->listed = now_;
+  run->is_heard = is_heard(state);
   return doubled;
 }
 
@@ -223,6 +239,9 @@ void Registry::take(const std::string& relay, const ServerState& state, bool lis
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = servers_.try_emplace(state.name());
   Server& server = found->second;
+  if (listed && !state.leaving() && state.boot() != 0 && health_of(state) != kServerUnheard) {
+    server.running.try_emplace(state.boot(), now_, now_).first->second.second = now_;
+  }
   if (state.leaving()) server.drained_boots.insert(state.boot());
   if (server.listed == now_ ? authority(state, heard) <= authority(server.state, server.heard)
                             : !added && heard + (listed ? kAccountsDiffer : 0s) < server.heard) {
@@ -242,7 +261,8 @@ void Registry::forget(const States& states, bool partial) {
       return partial && answered.contains(node.relay) && !was_gone &&
              now_ - node.heard > kMoveTakes;
     }
-    if (!was_gone) node.out_of_sight = std::min(node.out_of_sight, now_);
+    if (!was_gone && !stood_in_trouble(node.state))
+      node.out_of_sight = std::min(node.out_of_sight, now_);
     return node.out_of_sight < now_ - kRelayDropsOut;
   };
   const auto drop = [&](auto& nodes, const auto& was_gone, Duration missed_for) {
@@ -258,6 +278,18 @@ void Registry::forget(const States& states, bool partial) {
   drop(
       servers_, [](const ServerState& server) { return health_of(server) == kServerUnheard; },
       needed ? kNeededServerMissedFor : kMissedFor);
+}
+
+bool Registry::suspects_doubling() const {
+  const auto is_running = [&](const Run& run) { return run.listed == now_ && run.is_heard; };
+  const auto robot = [&](const Robot& one) {
+    return !one.state.doubled() && std::ranges::count_if(one.runs, is_running) > 1;
+  };
+  const auto server = [](const Server& one) {
+    return !one.state.doubled() && one.running.size() > 1;
+  };
+  return std::ranges::any_of(std::views::values(robots_), robot) ||
+         std::ranges::any_of(std::views::values(servers_), server);
 }
 
 std::map<std::string, Missing> Registry::missing() const {

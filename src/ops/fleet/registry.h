@@ -38,6 +38,7 @@ class Registry {
     Instant ran_at = Instant::min();  // When that earlier one was heard.
     std::string relay;
     Instant listed = Instant::min();
+    bool is_heard = false;  // Or was, when it was listed.
   };
   struct Robot : Entry<RobotState> {
     Instant reported;       // When its telemetry last changed.
@@ -49,6 +50,8 @@ class Registry {
     std::optional<Instant> unwell_since;
     Instant first_heard = kNever;
     std::set<std::uint64_t> drained_boots;
+    // The boots that relays hear, each from when and until when.
+    std::map<std::uint64_t, std::pair<Instant, Instant>> running;
   };
 
   // `partial`: a node that has left these relays may be on another. `now` rises from call to call.
@@ -62,6 +65,8 @@ class Registry {
   [[nodiscard]] const std::map<std::string, Robot>& robots() const { return robots_; }
   // Those that left by draining are here too, marked so.
   [[nodiscard]] const std::map<std::string, Server>& servers() const { return servers_; }
+  // Relays hear two boots of one name. Later rounds will show whether one has replaced the other.
+  [[nodiscard]] bool suspects_doubling() const;
   // Those that no relay listed in the last update, by the relay that last did.
   [[nodiscard]] std::map<std::string, Missing> missing() const;
 

@@ -119,6 +119,9 @@ std::optional<Trouble> lack_of_plans(const RobotState& robot,
     return Trouble{&robot, Trouble::kNoPlans, std::move(words), vague};
   };
   const std::string& pin = robot.model_version();
+  if (robot.relay_catching_up()) {
+    return because("its relay steers no robot, since it may have missed an order");
+  }
   if (robot.cause() == wire::NO_SERVERS) {
     if (pin.empty() || !served || served->contains(pin)) {
       return because("its relay has no server for it");
@@ -144,16 +147,27 @@ std::string words_for(int hindrance, const wire::Telemetry& telemetry) {
                      telemetry.note().empty() ? "" : "; ", as_text(telemetry.note()));
 }
 
+// Of the log or the base. A robot that stands may well have its camera or its stop node turned off.
+bool is_breakdown(int hindrance) {
+  using log::Hindrance;
+  constexpr std::array kBreakdowns{Hindrance::LOG_FAILED,        Hindrance::LOG_STALLED,
+                                   Hindrance::RESTRAINT_UNSAVED, Hindrance::BASE_ASTRAY,
+                                   Hindrance::BASE_NOT_AT_REST,  Hindrance::BASE_UNWATCHED,
+                                   Hindrance::KEEPER_UNHEARD,    Hindrance::KEEPER_LINK_POOR,
+                                   Hindrance::KEEPER_REFUSED,    Hindrance::COMMANDS_LATE};
+  return std::ranges::count(kBreakdowns, hindrance) > 0;
+}
+
 std::optional<Trouble> halt_of(const RobotState& robot) {
   const wire::Telemetry& telemetry = robot.telemetry();
   // A fault of the base stands until someone clears it, even if the robot has no task or has
   // exited.
   if (state_of(robot) == wire::HALTED || log::is_base_fault(telemetry.hindrance()) ||
-      (telemetry.hindrance() == log::Hindrance::BASE_ASTRAY && !robot.has_sign_off())) {
+      (is_breakdown(telemetry.hindrance()) && !robot.has_sign_off())) {
     const auto why = hindrance_of(robot);
     return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
   }
-  if (has_task(robot) && robot.restarts()) {
+  if (should_work(robot) && robot.restarts()) {
     return Trouble{&robot, Trouble::kHalted, "its program restarts again and again"};
   }
   if (!has_task(robot) || telemetry.recurring_halt() == log::Hindrance::NONE) return std::nullopt;
@@ -285,7 +299,13 @@ std::vector<std::string> notes_of(const RobotState& robot) {
   } else if (robot.has_speed_limit_m_s()) {
     notes.push_back(fmt::format("limited to {:.3g} m/s", robot.speed_limit_m_s()));
   }
-  if (!telemetry.note().empty()) notes.push_back(as_text(telemetry.note()));
+  const int hindrance = telemetry.hindrance();
+  if (state_of(robot) == wire::PARKED && hindrance != log::Hindrance::NONE &&
+      hindrance != log::Hindrance::HELD && !halt_of(robot)) {
+    notes.push_back("could not drive now: " + words_for(hindrance, telemetry));
+  } else if (!telemetry.note().empty()) {
+    notes.push_back(as_text(telemetry.note()));
+  }
   if (telemetry.slowest_stop_ms() > guard::kStopWithin / 1ms) {
     notes.push_back(fmt::format("the slowest of its {} took {} ms, and the last {} ms",
                                 counted(telemetry.timed_stops(), "timed stop"),

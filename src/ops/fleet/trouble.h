@@ -16,7 +16,8 @@ namespace leash::ops {
 using Versions = std::set<std::string_view>;
 
 struct Trouble {
-  // Worst first. Each has a finding, so no robot is in trouble under a green verdict.
+  // Worst first. Each has a finding, so no robot is in trouble under a green verdict. Those up to
+  // kNoPlans keep the robot from its work.
   enum Kind : std::uint8_t {
     kDoubled,
     kHalted,

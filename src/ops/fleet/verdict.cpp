@@ -21,7 +21,6 @@ constexpr double kFaultShare = 0.25;
 // A run of bad luck makes any server slow or wrong for a moment.
 constexpr std::uint32_t kBenchedAfterMs = 1900;
 constexpr double kBenchedWarningShare = 0.1;
-constexpr double kBenchedFaultShare = 0.5;
 constexpr double kOverloaded = 0.9;
 // A relay that has started needs this long to find its servers and peers.
 constexpr std::uint64_t kSettlingMs = 5000;
@@ -36,6 +35,11 @@ constexpr auto kEffectsOfNoAir = std::to_array<std::string_view>(
     {"calls_late", "robots_without_plans", "robots_creeping", "stalled"});
 
 using Names = std::vector<std::string_view>;
+
+struct ServerNames {
+  std::array<Names, kServerHealths.size()> by_health;
+  Names untried;  // Since they were benched.
+};
 
 // Such as "a, b, c and 7 more".
 std::string some_of(const Names& names) {
@@ -77,9 +81,7 @@ bool reaches(std::size_t part, double share, std::size_t whole) {
 bool is_kept_from_work(const Trouble* one) {
   const RobotState& robot = *one->robot;
   const Trouble::Kind kind = one->kind;
-  if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
-      !has_task(robot))
-    return false;
+  if (kind > Trouble::kNoPlans || !should_work(robot)) return false;
   // Its reason comes with its telemetry, which may be lost, and may be a local stop.
   if (robot.motion() == wire::HALTED && kind == Trouble::kHalted &&
       robot.telemetry().hindrance() == log::Hindrance::NONE) {
@@ -95,6 +97,10 @@ bool is_stalled(const RobotState& robot) {
          robot.telemetry().unplanned_ms() > kStalledAfterMs;
 }
 
+bool is_starved(const RobotState& robot, double limit_s) {
+  return limit_s > 0 && wants_to_move(robot) && robot.waited_ms() / 1e3 > limit_s;
+}
+
 Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
 
 class Judge {
@@ -102,8 +108,9 @@ class Judge {
   explicit Judge(const Overview& fleet) : fleet_(fleet) {}
 
   std::vector<Finding> findings() && {
-    if (fleet_.relays.empty()) return {{Level::kFault, "no_relay", "No relay answers."}};
-    findings_ = judge_orders(fleet_);
+    if (fleet_.relays.empty()) return {no_relay()};
+    judge_site();
+    std::ranges::move(judge_orders(fleet_), std::back_inserter(findings_));
     judge_names();
     all_just_woke() ? add_pause() : judge_servers();
     judge_relays();
@@ -131,9 +138,11 @@ class Judge {
   void judge_names() {
     std::set<std::string_view> settled, relays;
     Names servers;
+    const std::uint32_t oldest_ms =
+        std::ranges::max(std::views::transform(fleet_.states.relays(), &RelayState::age_ms));
     for (const RelayState& relay : fleet_.states.relays()) {
       // A restart between two requests of a round also gives two states.
-      if (relay.up_ms() > kSettlingMs && !settled.insert(relay.name()).second) {
+      if (relay.up_ms() > kSettlingMs + oldest_ms && !settled.insert(relay.name()).second) {
         relays.insert(relay.name());
       }
       relays.insert(relay.doubled_relays().begin(), relay.doubled_relays().end());
@@ -173,15 +182,60 @@ class Judge {
     return std::ranges::all_of(fleet_.states.relays(), &RelayState::just_woke);
   }
 
+  [[nodiscard]] Finding no_relay() const {
+    if (fleet_.site.empty()) return {Level::kFault, "no_relay", "No relay answers."};
+    const auto& silent = fleet_.states.silent();
+    return {Level::kFault, "no_relay",
+            fmt::format("No relay answers ({}). {}", silent.empty() ? "" : as_text(silent[0].why()),
+                        fleet_.site == kUnnamedSite
+                            ? "Give the address as SITE=HOST:PORT, so that its site is known."
+                            : "The site's line is cut or choked, or its relays are down.")};
+  }
+
+  void judge_site() {
+    if (fleet_.site.empty() || fleet_.site == kUnnamedSite) return;
+    for (const RelayState& relay : fleet_.states.relays()) {
+      if (!relay.has_site() || relay.site().name() == fleet_.site) continue;
+      return add(Level::kFault, "wrong_site",
+                 "An address that was given for this site leads to a relay of {}, so the figures "
+                 "are not this site's. Correct the address.",
+                 as_text(relay.site().name()));
+    }
+  }
+
+  void add_line_down() {
+    const Line& line = fleet_.line;
+    const char* mend = line.never_heard ? " If it should borrow none, give it --max-slots 0." : "";
+    if (line.state == Line::kCut) {
+      add(Level::kFault, "line_cut",
+          "The site's line is cut, or its pools have no key that it takes: other sites hear shared "
+          "servers that it does not.{}",
+          mend);
+    } else {
+      add(Level::kFault, "pools_silent",
+          "{}: the site's line is cut, or they are all down or have no key that it takes.{}",
+          line.never_heard ? "Robots take turns, and none of the shared servers is heard"
+                           : "Every shared server has fallen silent",
+          mend);
+    }
+  }
+
+  void judge_losses(bool grave) {
+    for (const bool shared : {false, true}) {
+      auto pools = fleet_.pools;
+      std::erase_if(pools, [&](const auto& pool) { return pool.second.shared != shared; });
+      const std::string losses = losses_of(pools);
+      if (losses.empty() || (shared && fleet_.line.is_down())) continue;
+      add(std::max(fault_if(grave), level_of_losses(fleet_.pools)), "capacity_lost", "{}", losses);
+      findings_.back().of_shared_pools = shared;
+    }
+  }
+
   void judge_line() {
     const Line& line = fleet_.line;
-    if (line.state == Line::kSilent) {
-      return add(Level::kFault, "pools_silent",
-                 "Every shared server has fallen silent: the site's line is cut, or they are all "
-                 "down or have no key that it takes.");
-    }
-    if (const std::string losses = losses_of(fleet_.pools); !losses.empty()) {
-      add(level_of_losses(fleet_.pools), "capacity_lost", "{}", losses);
+    if (line.never_heard) {
+      add(Level::kUnknown, "line_unknown",
+          "The site's relays have just started, and have yet to hear a shared server.");
     }
     const auto has_slots = [](const RelayState& relay) { return slots_of(relay).first > 0; };
     const auto lacks_only_a_slot = [&](const Trouble& one) {
@@ -212,47 +266,92 @@ class Judge {
     }
   }
 
-  void judge_servers() {
-    judge_line();
-    const std::size_t all = fleet_.servers.size();
-    const bool in_view =
-        fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
-    if (all == 0 && in_view) return add(Level::kFault, "no_servers", "No server is connected.");
-    std::array<Names, kServerHealths.size()> by_health;
+  // Relays try a server only with a robot's frame.
+  [[nodiscard]] Versions versions_wanted() const {
+    Versions pins;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      if (!wants_to_move(robot.state)) continue;
+      pins.insert(robot.state.model_version());
+      if (robot.state.on_fallback()) pins.insert("");
+    }
+    return pins;
+  }
+
+  [[nodiscard]] ServerNames sort_servers() const {
+    const Versions wanted = versions_wanted();
     const bool any_well = std::ranges::any_of(
         fleet_.servers, [](const ServerState* server) { return health_of(*server) == 0; });
+    ServerNames names;
     for (const ServerState* server : fleet_.servers) {
       const std::size_t health = fleet_.health_of(*server);
+      const bool benched = health == kSlow || health == kLate || health == kWrong;
       // A server is cold for a moment whenever it starts, or connects to its model again.
-      const bool benched =
-          health == kSlow || health == kLate || health == kWrong || (health == kCold && any_well);
-      if (!benched || server->unwell_ms() >= kBenchedAfterMs)
-        by_health[health].push_back(server->name());
+      if ((benched || (health == kCold && any_well)) && server->unwell_ms() < kBenchedAfterMs)
+        continue;
+      const bool is_tried = wanted.contains("") || wanted.contains(server->model_version());
+      (benched && !is_tried ? names.untried : names.by_health[health]).push_back(server->name());
     }
-    const auto tell = [&](std::size_t health, std::string_view cause, double warning, double fault,
-                          std::string_view words) {
-      const Names& names = by_health[health];
-      if (names.empty() || !reaches(names.size(), warning, all)) return;
-      add(fault_if(reaches(names.size(), fault, all)), cause, "{} {}: {}.",
-          part_of(names.size(), all, "server"), words, some_of(names));
+    return names;
+  }
+
+  void add_no_servers() {
+    const auto& relays = fleet_.states.relays();
+    if (fleet_.pools.empty() && fleet_.unseen.empty() &&
+        std::ranges::any_of(relays, &RelayState::has_pool) &&
+        std::ranges::none_of(relays, wants_slots)) {
+      return add(Level::kUnknown, "pool_empty",
+                 "No server is connected, and no robot wants one. The pool may have been scaled to "
+                 "nothing.");
+    }
+    add(Level::kFault, "no_servers", "No server is connected.");
+  }
+
+  // The level comes from all that are out of work, whatever the cause.
+  void judge_servers() {
+    const ServerNames names = sort_servers();
+    const auto count = [&](auto... healths) { return (names.by_health[healths].size() + ...); };
+    const std::size_t all = fleet_.servers.size();
+    std::size_t lost = 0;
+    for (const PoolSums& pool : std::views::values(fleet_.pools)) lost += pool.lost_servers;
+    const std::size_t out = lost + count(kServerUnheard, kCold);
+    const std::size_t benched = count(kWrong, kSlow, kLate);
+    // One that is benched still gets some work, and counts for half.
+    const bool grave = reaches(2 * out + benched, 2 * kFaultShare, all + lost);
+
+    if (fleet_.line.is_down()) add_line_down();
+    judge_losses(grave);
+    if (!fleet_.line.is_down()) judge_line();
+    const bool in_view =
+        fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
+    if (all == 0 && in_view) return add_no_servers();
+    if (!names.untried.empty() && reaches(names.untried.size(), kBenchedWarningShare, all)) {
+      add(Level::kUnknown, "servers_untried",
+          "{} not known to have mended: {}. The last calls were slow or wrong, and no robot wants "
+          "a plan now.",
+          part_of(names.untried.size(), all, "server"), some_of(names.untried));
+    }
+    if (out == 0 && !reaches(benched, kBenchedWarningShare, all)) return;
+    const auto tell = [&](std::size_t health, std::string_view cause, std::string_view words) {
+      if (count(health) == 0) return;
+      add(fault_if(grave), cause, "{} {}: {}.", part_of(count(health), all, "server"), words,
+          some_of(names.by_health[health]));
     };
-    tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "silent (stopped, dead or cut off)");
-    tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
-    tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
-         "failing, or answering wrongly");
+    tell(kServerUnheard, "servers_unheard", "silent (stopped, dead or cut off)");
+    tell(kCold, "servers_cold", "without a ready model");
+    tell(kWrong, "servers_wrong", "failing, or answering wrongly");
     const bool may_be_far = std::ranges::any_of(fleet_.servers, [](const ServerState* server) {
       return health_of(*server) == kSlow && server->path_unknown();
     });
-    tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare,
+    tell(kSlow, "servers_slow",
          may_be_far ? "too slow or too far away, and release 0.4.0 does not tell which"
                     : "too slow");
-    tell(kLate, "calls_late", kBenchedWarningShare, kBenchedFaultShare,
+    tell(kLate, "calls_late",
          "missing deadlines, which frames that wait for a full radio may explain");
   }
 
   void judge_relays() {
-    Names down, cut_off, isolated, draining, closed, apart, overloaded;
-    std::set<std::string_view> never_seen = fleet_.unseen, absent;
+    Names down, cut_off, isolated, draining, closed, apart, overloaded, unready;
+    std::set<std::string_view> never_seen = fleet_.unseen, absent, members;
     for (const SilentRelay& relay : fleet_.states.silent()) {
       if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
       if (relay.has_answered()) never_seen.erase(relay.name());
@@ -272,10 +371,14 @@ class Judge {
       }
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
+      if (state.orders_unready() && !state.catching_up()) unready.push_back(state.name());
       absent.insert(state.absent_seeds().begin(), state.absent_seeds().end());
+      if (state.gives_orders() && !state.catching_up()) {
+        members.insert(state.awaited().begin(), state.awaited().end());
+      }
     }
     // Otherwise these are likely the same relays again.
-    if (down.empty()) judge_absent(std::move(absent));
+    if (down.empty()) judge_absent(unheard_among(std::move(absent)));
     const std::size_t all = fleet_.relays.size() + fleet_.unseen.size() + down.size();
     const auto tell = [&](const Names& names, std::string_view cause, std::string_view words) {
       if (names.empty()) return;
@@ -283,6 +386,7 @@ class Judge {
           some_of(names));
     };
     tell(down, "relay_down", "down");
+    judge_members(unheard_among(std::move(members)));
     if (!fleet_.unseen.empty()) {
       add(Level::kWarning, "relays_unseen",
           "{} not answering, though other relays heard it in the last 3 s: {}. Any robots there "
@@ -297,24 +401,52 @@ class Judge {
     tell(closed, "relay_closed", "without servers");
     tell(apart, "relays_apart", "out of touch with other relays");
     tell(overloaded, "relay_overloaded", "overloaded");
+    if (std::ranges::none_of(fleet_.states.relays(), &RelayState::gives_orders)) return;
+    tell(unready, "orders_unready",
+         "keeping orders from being confirmed, for want of a keyring that lists an operator, or of "
+         "the other relays in `relays`");
+  }
+
+  // Each is a relay's name or address.
+  [[nodiscard]] Names unheard_among(std::set<std::string_view> relays) const {
+    for (const RelayState& relay : fleet_.states.relays()) {
+      for (const wire::RelayAddress& other : relay.directory()) {
+        relays.erase(other.name());
+        relays.erase(other.address());
+      }
+    }
+    return {relays.begin(), relays.end()};
   }
 
   // Relays that were never heard, or that have been silent for so long that they are forgotten.
-  void judge_absent(std::set<std::string_view> addresses) {
-    for (const RelayState& relay : fleet_.states.relays()) {
-      for (const wire::RelayAddress& other : relay.directory()) addresses.erase(other.address());
-    }
+  void judge_absent(const Names& addresses) {
     if (addresses.empty()) return;
     add(Level::kWarning, "relay_down",
         "No relay is heard at {}. Start it. If it is gone for good, follow \"Removing a relay\" "
         "in docs/deploy.md.",
-        some_of({addresses.begin(), addresses.end()}));
+        some_of(addresses));
+  }
+
+  // Of a site that gives orders. They may have neither an address nor a place in any config.
+  void judge_members(const Names& missing) {
+    if (missing.empty()) return;
+    if (findings_.empty() || findings_.back().cause != "relay_down") {
+      add(Level::kWarning, "relay_down", "A relay is missing.");
+    }
+    findings_.back().words += fmt::format(
+        " After one more restart or failure, robots may stand until these are heard: {}. Name any "
+        "that is gone for good in `retired`, in the other relays' configs.",
+        some_of(missing));
   }
 
   void judge_keyrings() {
     std::map<std::string_view, Names> by_digest;
     for (const RelayState& relay : fleet_.states.relays()) {
       by_digest[relay.keyring_digest()].push_back(relay.name());
+    }
+    for (const SilentRelay& relay : fleet_.states.silent()) {
+      if (!relay.keyring_digest().empty())
+        by_digest[relay.keyring_digest()].push_back(relay.name());
     }
     if (by_digest.size() < 2) return;
     std::vector<std::string> groups;
@@ -327,6 +459,19 @@ class Judge {
         fmt::join(groups, "; "));
   }
 
+  // Each robot counts once, whatever the cause.
+  [[nodiscard]] bool are_many_out_of_work() const {
+    std::set<const RobotState*> out;
+    for (const Trouble& one : fleet_.troubles) {
+      if (is_kept_from_work(&one)) out.insert(one.robot);
+    }
+    const double limit_s = wait_limit_s();
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      if (is_starved(robot.state, limit_s)) out.insert(&robot.state);
+    }
+    return reaches(out.size(), kFaultShare, fleet_.robots_with_tasks);
+  }
+
   void judge_robots() {
     std::array<std::vector<const Trouble*>, Trouble::kNames.size()> by_kind;
     for (const Trouble& one : fleet_.troubles) by_kind[one.kind].push_back(&one);
@@ -336,15 +481,15 @@ class Judge {
           names_of(doubled));
     }
     const std::size_t all = fleet_.robots;
+    const bool grave = are_many_out_of_work();
     const auto tell = [&](Trouble::Kind kind, std::string_view cause, std::string_view words,
                           const auto& detail) {
       const auto& robots = by_kind[kind];
       if (robots.empty()) return;
-      const std::size_t stopped = std::ranges::count_if(robots, is_kept_from_work);
       const std::size_t gone =
           std::ranges::count_if(robots, [](auto* one) { return one->robot->has_sign_off(); });
-      add(fault_if(stopped > 0 && reaches(stopped, kFaultShare, fleet_.robots_with_tasks)), cause,
-          "{} {}{}.", part_of(robots.size(), all + gone, "robot"), words, detail(robots));
+      add(fault_if(grave && std::ranges::any_of(robots, is_kept_from_work)), cause, "{} {}{}.",
+          part_of(robots.size(), all + gone, "robot"), words, detail(robots));
     };
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     if (!all_just_woke())
@@ -404,6 +549,13 @@ class Judge {
     return std::ranges::max_element(relays, {}, &RelayState::max_wait_ms)->max_wait_ms() / 1e3;
   }
 
+  [[nodiscard]] double wait_limit_s() const {
+    // On a pool that is too short, every robot's wait is long.
+    const std::optional<ShortPool>& pool = fleet_.short_pool;
+    const double usual_s = pool && pool->level != Shortage::MILD ? pool->s_per_metre : 0;
+    return kStarvedAfterAims * std::max(aim_s(), usual_s);
+  }
+
   void judge_driving() {
     const auto robots = fleet_.registry.robots() | std::views::values |
                         std::views::transform(&Registry::Robot::state);
@@ -412,20 +564,16 @@ class Judge {
         fleet_.robots_by_state[wire::DRIVING] == 0 && fleet_.robots_by_state[wire::WAITING] > 0) {
       return add(Level::kFault, "stalled", "Robots want to move, and no plan drives any of them.");
     }
-    // On a pool that is too short, every robot's wait is long.
-    const double usual_s = fleet_.short_pool && fleet_.short_pool->level != Shortage::MILD
-                               ? fleet_.short_pool->s_per_metre
-                               : 0;
-    const double limit_s = kStarvedAfterAims * std::max(aim_s(), usual_s);
+    const double limit_s = wait_limit_s();
     Names starved;
     bool planned = false;
     for (const RobotState& robot : robots) {
-      if (limit_s == 0 || !wants_to_move(robot) || robot.waited_ms() / 1e3 <= limit_s) continue;
+      if (!is_starved(robot, limit_s)) continue;
       starved.push_back(robot.name());
       planned |= robot.rates().fresh_share() > 0 && robot.rates().metres_per_s() == 0;
     }
     if (starved.empty()) return;
-    add(fault_if(reaches(starved.size(), kFaultShare, fleet_.robots_with_tasks)), "long_waits",
+    add(fault_if(are_many_out_of_work()), "long_waits",
         "{} still waiting for a metre after {}: {}.{}",
         part_of(starved.size(), fleet_.robots, "robot"), rough_time(limit_s), some_of(starved),
         planned ? " The model's plans tell some to stay where they are." : "");

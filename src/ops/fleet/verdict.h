@@ -21,6 +21,7 @@ struct Finding {
   Level level = Level::kWell;
   std::string_view cause;  // A word for programs.
   std::string words;
+  bool of_shared_pools = false;  // A loss that the whole region has.
 };
 
 Level level_of_losses(const std::map<std::string, PoolSums>& pools);

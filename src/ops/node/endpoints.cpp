@@ -58,6 +58,13 @@ HttpReply common_reply(std::string_view path, std::string_view unready,
   return {404, "Ask for /healthz, /readyz or /metrics. `leash watch` serves the live page.\n"};
 }
 
+std::string_view unreadiness_of(const RelayState& relay) {
+  if (relay.draining()) return "It is draining.\n";
+  if (relay.catching_up()) return "It steers no robot, since it may have missed an order.\n";
+  const bool needs_none = in_reserve(relay) || (relay.has_pool() && !wants_slots(relay));
+  return relay.open() || needs_none ? "" : "It has no servers.\n";
+}
+
 class RelayEndpoints {
  public:
   explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
@@ -69,11 +76,13 @@ class RelayEndpoints {
     const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
     if (path == "/state") return {200, sampler_.states().SerializeAsString(), kProtobuf};
     if (path == "/keys") return heard_keys();
-    if (path == "/timeline") return timeline(snapshot, std::string(query));
+    if (path == "/timeline") {
+      return {.later = std::bind_front(&RelayEndpoints::timeline, this, std::string(query),
+                                       snapshot.view.name, snapshot.at - taken_at_)};
+    }
     const RelayState& state = sampler_.states().relays(0);
-    return common_reply(
-        path, state.open() || in_reserve(state) ? "" : "It has no servers, or is draining.\n",
-        [&] { return relay_metrics(snapshot, state, sampler_.counts()); });
+    return common_reply(path, unreadiness_of(state),
+                        [&] { return relay_metrics(snapshot, state, sampler_.counts()); });
   }
 
  private:
@@ -112,13 +121,14 @@ class RelayEndpoints {
     return {200, keys_, kProtobuf};
   }
 
-  HttpReply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
+  HttpReply timeline(std::string robot, const std::string& relay, Duration clock_ahead) {
+    const std::scoped_lock lock(one_timeline_);
     std::this_thread::sleep_for(kTimelineGap);
     auto events = relay_.timeline(std::move(robot));
     if (events.wait_for(kLoopPatience) != std::future_status::ready) return stuck();
-    const Instant now = snapshot.at + (io::system_clock().now() - taken_at_);
+    const Instant now = io::system_clock().now() + clock_ahead;
     Timeline timeline;
-    timeline.set_relay(snapshot.view.name);
+    timeline.set_relay(relay);
     for (const relay::TimelineEvent& from : events.get()) {
       Timeline::Event& event = *timeline.add_events();
       event.set_kind(static_cast<std::uint32_t>(from.kind));
@@ -132,6 +142,7 @@ class RelayEndpoints {
 
   host::RelayHost& relay_;
   std::mutex mutex_;
+  std::mutex one_timeline_;
   Snapshots<host::RelayHost> snapshots_;
   Instant taken_at_ = io::system_clock().now();
   std::string keys_;
@@ -154,6 +165,7 @@ HttpHandler endpoints_of(host::ServerHost& server) {
     const host::ServerHost::Snapshot& snapshot = *snapshots->newest;
     std::string_view unready;
     if (snapshot.view.relays == 0) unready = "It hears no relay.\n";
+    if (snapshot.view.benched) unready = "Relays find its answers late or wrong.\n";
     if (!snapshot.view.serving) unready = "Its model is not warm and well, or it is draining.\n";
     return common_reply(path, unready, [&] { return server_metrics(snapshot); });
   };

@@ -28,7 +28,7 @@ void Odometer::see(Instant at, RelayState& relay) {
       if (known && count > counted) total += count - counted;
       counted = std::max(counted, count);
     };
-    advance(total_.driven_mm, boot.counts.driven_mm, now.driven_mm());
+    advance(total_.driven_mm, boot.counts.driven_mm, millimetres_in(now));
     advance(total_.wanting_ticks, boot.counts.wanting_ticks, now.wanting_ticks());
     advance(total_.fresh_ticks, boot.counts.fresh_ticks, now.fresh_ticks());
     for (int i = 0; i < std::min<int>(now.spent().ticks_size(), wire::Spent::Use_ARRAYSIZE); ++i) {

@@ -17,6 +17,8 @@ constexpr Duration kPaceRememberedFor = 24h;
 constexpr Duration kDutyIsNewFor = 10s;
 constexpr Duration kLoanIsNewFor = 3s;
 constexpr Duration kFoundAfterPause = 4s;
+constexpr Duration kRouteProvedAfter = 30s;
+constexpr std::uint32_t kSteadyWithinUs = 10'000;
 
 RobotState state_in(Instant now, const relay::RobotView& view) {
   RobotState robot;
@@ -177,6 +179,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
     server.set_known_ms(registry_.servers().at(server.name()).state.known_ms());
     add_best_latency(snapshot.at, server);
+    paces_[server.name()].route.see(snapshot.at, server);
     has_heard_replica_ |= !server.pool().empty();
   }
   state.set_has_pool(snapshot.lists_pool || has_heard_replica_);
@@ -187,6 +190,18 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   *state.mutable_missing() = std::move(registry_.missing()[state.name()]);
   add_lost_relays(snapshot.at, snapshot.view, state);
   add_outcomes(snapshot.at, snapshot.view, state);
+}
+
+void Sampler::Route::see(Instant now, ServerState& server) {
+  const std::uint32_t us = server.round_trip_us();
+  low_us = std::min(low_us, us);
+  high_us = std::max(high_us, us);
+  if (steady_since == kNever || high_us - low_us > kSteadyWithinUs) {
+    steady_since = now;
+    low_us = high_us = us;
+  }
+  proved_us = now - steady_since >= kRouteProvedAfter ? low_us : std::min(proved_us, us);
+  server.set_least_round_trip_us(std::max(server.least_round_trip_us(), proved_us));
 }
 
 void Sampler::add_best_latency(Instant now, ServerState& server) {

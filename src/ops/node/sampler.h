@@ -32,6 +32,17 @@ class Sampler {
     std::string http;
   };
 
+  // A queue grows and shrinks. A round trip that stays the same for long is that of the route.
+  struct Route {
+    Instant steady_since = kNever;
+    std::uint32_t low_us = 0;  // These two, since then.
+    std::uint32_t high_us = 0;
+    std::uint32_t proved_us = 0;
+
+    // Raises the server's least round trip to that of its present route.
+    void see(Instant now, ServerState& server);
+  };
+
   // What one boot of a server, with one version, has shown that it can do.
   struct Pace {
     std::uint64_t boot = 0;
@@ -41,6 +52,7 @@ class Sampler {
     std::uint32_t worst_ms = 0;  // In this spell.
     std::uint32_t best_ms = 0;   // The least of those.
     Instant best_at;
+    Route route;
   };
 
   void add_best_latency(Instant now, ServerState& server);

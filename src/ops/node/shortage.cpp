@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/time.h"
 
@@ -69,8 +70,14 @@ void ShortageMeter::see(Instant now, RelayState& relay) {
     if (health_of(server) == 0) sums_.slot_seconds += step_s * server.lent();
   }
   double longest_s = 0;
+  const std::set<std::string> stood = std::exchange(sums_.told_to_stand, {});
   for (const RobotState& robot : relay.robots()) {
     if (!wants_to_move(robot) || robot.cause() > wire::NO_TURN || robot.has_full_cell()) continue;
+    if (robot.rates().metres_per_s() == 0 &&
+        (robot.rates().fresh_share() > 0 || stood.contains(robot.name()))) {
+      sums_.told_to_stand.insert(robot.name());
+      continue;
+    }
     sums_.wanting_s += step_s * robot.rates().wanting_share();
     sums_.fresh_s += step_s * robot.rates().fresh_share();
     sums_.metres += step_s * robot.rates().metres_per_s();

@@ -2,6 +2,9 @@
 // left at a lower threshold than it is reached.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "base/hysteresis.h"
 #include "ops/names.h"
 #include "units/units.h"
@@ -37,6 +40,8 @@ class ShortageMeter {
     double wanting_s = 0;
     double fresh_s = 0;
     double metres = 0;
+    // Robots whose last plans took them nowhere. No number of servers would help those.
+    std::set<std::string> told_to_stand;
   };
 
   bool slow_spell_explains_turns(Instant now, const RelayState& relay);

@@ -10,6 +10,7 @@
 namespace leash::relay {
 namespace {
 
+constexpr Duration kCallShowsHealthFor = 35s;  // Probes come more often.
 constexpr float kLevelOfNoNeed = 1e9;
 // In the mean, of all the servers whose slots are at work. So a small pool loses nothing in
 // failover.
@@ -106,6 +107,8 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   }
   need.set_offer_sent_us(offer.sent_us());
   need.set_closed(parts_.fitness.draining());
+  need.set_benched(server.called() > now - kCallShowsHealthFor &&
+                   health_of(now, server) >= ServerHealth::kSlow);
   server.throttle = parts_.overload.throttle_for(server.channel.link());
   need.set_throttle_ms(server.throttle / 1ms);
   server.offer_period = std::min(parts_.pool.lenders() * kOffersApart, wire::kLongestOfferPeriod);

@@ -398,6 +398,18 @@ TEST_F(Cluster, AFleetThatIsPlannedToStandIsAFault) {
   EXPECT_THAT(verdict.dump(), testing::ContainsRegex("long_waits.*3 of 3 .* stay where they are"));
 }
 
+TEST_F(Cluster, PlansThatTellRobotsToStandAreNotBlamedOnAShortPool) {
+  start(12, 8, 500ms);
+  ASSERT_EQ(status_after(10s)["verdict"]["level"], "short");
+  for (rig::TestServer& server : servers_) {
+    server.output = [](std::uint64_t) { return rig::straight_ahead(0); };
+  }
+  const Json status = status_after(120s);
+  EXPECT_EQ(status["verdict"]["level"], "fault");
+  EXPECT_THAT(status["verdict"]["words"].get<std::string>(), testing::HasSubstr("model's plans"));
+  EXPECT_THAT(status["findings"].dump(), testing::Not(testing::HasSubstr("pool_too_short")));
+}
+
 TEST_F(Cluster, StopsLimitsAndParksAreNoWaitForPlans) {
   start(3, 12, 1500ms);
   robots_[0].speed_limit_um_s = 10'000;

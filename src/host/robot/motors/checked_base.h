@@ -31,6 +31,8 @@ class CheckedBase final : public MotorBase {
   std::uint32_t add_pin() { return ++pins_; }
   // When it last had a command that was not zero. From any thread.
   [[nodiscard]] Instant driven_at() const { return driven_at_; }
+  // How far its odometry says that it drove. From any thread.
+  [[nodiscard]] std::optional<double> measured_m() const { return check_.measured_m(); }
   // When the last command was decided, if it was zero and the base at rest. From any thread.
   [[nodiscard]] std::optional<Instant> rested_at() const {
     const Instant time = rested_at_;

@@ -89,6 +89,10 @@ void FollowingCheck::on_odometry(Instant arrived, Instant stamp, double linear_m
   const Steps steps = steps_of(measured, speeds, told);
   measured_at_ = measured;
   if (is_lone_leap(steps)) return;
+  const Step& ahead = steps.front();
+  const bool moves = ahead.low != 0 || ahead.high != 0 || std::abs(ahead.speed) > ahead.noise;
+  const double metres = moves ? std::abs(ahead.speed) * ahead.seconds : 0;
+  std::atomic_ref(measured_m_).store(measured_m().value_or(0) + metres);
   unwatched_commands_ = std::ranges::count_if(sent_, [&](const Sent& command) {
     return command.at > measured && command.velocity != Velocity{};
   });

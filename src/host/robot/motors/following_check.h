@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -35,6 +36,11 @@ class FollowingCheck {
   // It has given odometry, but has since driven for a second with none that could be judged.
   // Or its odometry has too many gaps to time its stops.
   [[nodiscard]] bool unwatched() const;
+  // Forward or back, if there has been a reading. From any thread.
+  [[nodiscard]] std::optional<double> measured_m() const {
+    const double metres = std::atomic_ref(measured_m_);
+    return metres < 0 ? std::nullopt : std::optional(metres);
+  }
 
   static constexpr Duration kMaxLag = 1s;
 
@@ -113,6 +119,7 @@ class FollowingCheck {
   bool has_followed_ = true;                  // A command, since it was last blocked.
   Instant held_until_ = Instant::min();
   bool overran_ = false;
+  mutable double measured_m_ = -1;
   std::optional<std::int64_t> unwatched_commands_;  // Those that moved it. None before any reading.
 };
 

@@ -1,0 +1,28 @@
+# One verdict, from what should be there
+
+Area: status. Status: current.
+
+**Problem.** The fleet was judged four times: cause by cause in the watcher, again in the region's copy, by each node's `/readyz`, and by
+alert rules on raw metrics. Each judged only what it happened to see. So a second failure, a restart or a silence could end a finding.
+
+**Choice.**
+
+- Each site is judged once. The region first merges what all sites hear of shared servers, and hands that to each.
+- The level comes from all robots, and all servers, that are out of work. Causes only explain it.
+- The node that knows a fact states it: a relay its members and its `http`, a relay a server's health, a robot its odometry.
+- Alerts on the fleet read the watcher's verdict. A watcher that gives none is itself a critical alert.
+
+**Figures.** `AddedFailures.NeverLowerTheLevel` adds 150 drawn failures to 40 robots or 20 servers. Judged cause by cause, 11 of its 12
+seeds failed. With the sums, none does.
+
+**Options that were rejected, by reasoning.**
+
+| option | why not |
+| --- | --- |
+| Sum servers by their slots. | A server that turns slow cuts its slots, so the failure would shrink its own weight. A pool's loss is still also judged by slots. |
+| Call every site that hears no shared server a fault. | Each site must plan some slots, even in a region with no pool. It takes another site's word, or robots that take turns. |
+| Let a server judge its own readiness by its calls' times. | Late calls are cancelled at a budget that depends on the robot, and plans over a robot's limits are on time. |
+| Let the least round trip creep up. | A standing queue would pass for the route, and the scheduler books the line by that figure. |
+| Compare a dead relay's last keyring with the others' for good. | Each later change of keyring would raise a critical alert. |
+
+**Cost.** None in metres. Alerts now need a watcher. A site with only its own servers, in a region that shares others, needs `--max-slots 0`.
