@@ -10,46 +10,46 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >
-            The fleet has a fault:
-            {{ range query "leash_fleet_finding{level='fault'}" }}{{ .Labels.cause }} {{ end }}
+            The fleet{{ with $labels.site }} at {{ . }}{{ end }} has a fault:
+            {{ range printf "leash_fleet_finding{level='fault',instance=%q,site=%q}"
+            $labels.instance $labels.site | query | sortByLabel "cause" }}{{ .Labels.cause }} {{ end }}
 
+      # A warning or worse, whatever the cause, even if it comes and goes.
       - alert: LeashFleetWarning
-        expr: leash_fleet_finding{level="warning"} == 1
+        expr: >
+          sum without (level) (avg_over_time(leash_fleet_verdict{level=~"warning|fault"}[2m])) > 0.2
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The fleet needs attention: {{ $labels.cause }}. `leash status` says more."
+          summary: >
+            The fleet{{ with $labels.site }} at {{ . }}{{ end }} needs attention:
+            {{ range printf "max by (cause) (max_over_time(leash_fleet_finding{level=~'warning|fault',
+            instance=%q,site=%q}[2m]))"
+            $labels.instance $labels.site | query | sortByLabel "cause" }}{{ .Labels.cause }} {{ end }}
 
       # The verdict "unknown" has no alert, since a site may switch its robots off at night. If yours
       # never does, alert on leash_fleet_finding{cause="no_robots"} too.
 
-      - alert: LeashNoRelayOpen
-        expr: absent(leash_relay_open == 1)
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: No relay has servers, so no robot can move.
-
-      - alert: LeashFleetStalled
+      - alert: LeashNoVerdict
         expr: >
-          sum by (site) (rate(leash_relay_fresh_seconds_total[1m])) == 0
-          and sum by (site) (leash_relay_robots{state="waiting"}) > 0
+          up == 0 and on (instance) max_over_time(leash_fleet_verdict{level="fault"}[1d])
+          or on () absent(leash_fleet_verdict)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Robots want to move, and no plan drives any of them.
+          summary: A watcher gives no verdict, so a fault would raise no alert.
 
-      - alert: LeashLongWaits
-        expr: leash_relay_longest_wait_seconds > 60
-        for: 2m
-        labels: {severity: warning}
+      - alert: LeashKeyringsDiffer
+        expr: max without (level, cause) (leash_fleet_finding{cause="keyrings_differ"})
+        for: 5m
+        labels: {severity: critical}
         annotations:
-          summary: A robot on {{ $labels.instance }} has not gained a metre for over a minute.
+          summary: The relays' keyrings differ, so a revoked key may still work.
 
       - alert: LeashPlansRefused
         expr: >
-          sum(rate(leash_relay_refusals_total[5m]))
-          > 0.2 * sum(rate(leash_relay_events_total{event="plans_sent"}[5m]))
+          sum by (site) (rate(leash_relay_refusals_total[5m]))
+          > 0.2 * sum by (site) (rate(leash_relay_events_total{event="plans_sent"}[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -57,8 +57,9 @@ groups:
 
       - alert: LeashModelCallsWasted
         expr: >
-          sum by (model_version) (rate(leash_relay_outcomes_total{outcome!~"planned|recalled"}[5m]))
-          > 0.5 * sum by (model_version) (rate(leash_relay_outcomes_total[5m]))
+          sum by (site, model_version)
+          (rate(leash_relay_outcomes_total{outcome!~"planned|recalled"}[5m]))
+          > 0.5 * sum by (site, model_version) (rate(leash_relay_outcomes_total[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -67,7 +68,7 @@ groups:
   - name: leash-robots
     rules:
       - alert: LeashRobotKeyDoubled
-        expr: max by (robot) (max_over_time(leash_robot_key_doubled[2m]))
+        expr: max by (site, robot) (max_over_time(leash_fleet_robot_key_doubled[2m]))
         labels: {severity: critical}
         annotations:
           summary: Two running robots use the key of {{ $labels.robot }}.
@@ -76,23 +77,23 @@ groups:
       # Both sides are ranges, so that a gap in the series is no news.
       - alert: LeashRobotMissedTicks
         expr: >
-          max by (robot) (
-            max by (robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
-            unless max by (robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
-            <= max by (robot, boot) (max_over_time(leash_robot_missed_ticks[1d] offset 15m)))
+          max by (site, robot) (
+            max by (site, robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
+            unless max by (site, robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
+            <= max by (site, robot, boot) (max_over_time(leash_robot_missed_ticks[1d] offset 15m)))
         labels: {severity: critical}
         annotations:
           summary: The motor loop of {{ $labels.robot }} has missed ticks.
 
       - alert: LeashRobotDiskLow
-        expr: min by (robot) (leash_robot_log_left_seconds) < 48 * 3600
+        expr: min by (site, robot) (leash_fleet_robot_log_left_seconds) < 48 * 3600
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The log of {{ $labels.robot }} fills its disk within two days.
 
       - alert: LeashRobotDiskNearlyFull
-        expr: min by (robot) (leash_robot_log_left_seconds) < 6 * 3600
+        expr: min by (site, robot) (leash_fleet_robot_log_left_seconds) < 6 * 3600
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -116,28 +117,12 @@ groups:
             {{ $labels.instance }} is near the limit of its core. Add a relay if none is a standby
             or a reserve, and otherwise give it a faster core.
 
-      - alert: LeashServersUnwell
-        expr: >
-          sum by (model_version) (leash_relay_servers{health=~"slow|wrong"})
-          > 0.1 * sum by (model_version) (leash_relay_servers)
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: Over a tenth of the servers of {{ $labels.model_version }} are slow or wrong.
-
       - alert: LeashServerNotServing
         expr: leash_server_serving == 0 or leash_server_relays == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no warm model, or hears no relay."
-
-      - alert: LeashKeyringsDiffer
-        expr: count by (site) (count by (site, digest) (leash_relay_keyring_info)) > 1
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: The relays' keyrings differ, so a revoked key may still work.
 
       - alert: LeashKeysRefused
         expr: rate(leash_network_refused_handshakes_total[5m]) > 0
