@@ -41,6 +41,8 @@ TEST_F(Pooled, ADeadReplicaIsLostCapacityUntilAnotherTakesItsPlace) {
   replacement.set_name("new");
   *relay(0).add_servers() = replacement;
   EXPECT_EQ(next_verdict(), "well none");
+  now_ += 30s;  // A drain before then would have made it a rollout.
+  EXPECT_EQ(next_verdict(), "well none");
   EXPECT_EQ(monitor_.fleet().registry.servers().size(), 20);
 }
 
