@@ -2,7 +2,7 @@
 
 Area: status. Status: fixed.
 
-**Found by** running the crawl of `tests/known-bugs/status/crawl-flaps-to-well.py` in virtual time, with 20 phases of the relay's samples, each with its own draws.
+**Found by** running the crawl of `tests/known-bugs/status/crawl-flaps-to-well.py` (before commit 0e78020b) in virtual time, with 20 phases of the relay's samples, each with its own draws.
 
 **How it shows.** With every answer late, no verdict is green after 5 s, at any phase. With half of them late, 18 of 20 runs have a green sample
 that a watcher could still show at 5 s. The last one came within 8 s in 16 of those, and at 16 and 23 s in the other two.

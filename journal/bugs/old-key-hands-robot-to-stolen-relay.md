@@ -20,4 +20,4 @@ whole disk is restored has nothing left to tell it by.
 **What is left.** A node whose whole disk is restored has no memory of the newer key, and could learn of it only from a relay
 that it trusts by the old one. So no fix exists: it is, bit for bit, a node that was switched off before its key was
 replaced, and that must start. Rightful relays refuse the old key once it is revoked.
-`tests/known-bugs/watch/restored-node-takes-old-key.py` shows it.
+`tests/known-bugs/watch/restored-node-takes-old-key.py` (before commit 715776d6) shows it.

@@ -12,6 +12,6 @@ no plan could start.
 **Not fixed,** and no mend was built. If the relay said so of a robot that crawls, a slow model or a slow radio would move robots every
 second, since a standby sees no frames and could not say the same. The race would have to time full packets, to both relays and to the servers.
 
-**Test.** `tests/known-bugs/suites/queued-frames-hold-robot.py`.
+**Test.** `tests/known-bugs/suites/queued-frames-hold-robot.py` (before commit 2f74fb75).
 
 **Fix, since the above was written.** The race of frames: see [Three reasons to move](../three-reasons.md). The test is `Paths.ARobotLeavesARelayThatItsFramesReachLate`.

@@ -14,4 +14,4 @@ is still passing or heartbeats queue. Once bursts are lost, frames go [in parts]
 **Test.** `Over/Dips.*`, `Over/Frames.*`, `Paths.ARadioThatLosesEveryFrameIsSentLessAndIsNamed`.
 
 **Cost.** See [parts](../parts.md#costs). A robot or relay of 0.3.0 can still jam a radio:
-`tests/known-bugs/suites/old-relay-draws-more-frames.py`.
+`tests/known-bugs/suites/old-relay-draws-more-frames.py` (before commit d8f3a053).

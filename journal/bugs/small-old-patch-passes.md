@@ -16,6 +16,6 @@ such frame in a row is taken, as is any from a camera that has not shown its noi
 longer is no mend: a rendered scene that moved everywhere and then rests at its top gives the same bytes for ever.
 
 **Test.** `Images.AnOldStartOrASmallOldPatchIsFoundOnceTheSensorHasShownItsNoise`.
-`tests/known-bugs/models/old-start-passes.py` and `old-patch-passes.py` show the rest.
+`tests/known-bugs/models/old-start-passes.py` and `old-patch-passes.py` (before commit 4528e5ff) show the rest.
 
 **Cost.** A rendered camera loses one frame when part of its scene comes to rest.

@@ -20,4 +20,4 @@ comparing the levels alone, for about one in 40 of the torn frames that pass the
 **Cost.** The robot still halts for those 30 frames. With restart markers the pixels prove nothing, so it stands until
 the scene changes. That cannot be mended: each part then decodes by itself, so the whole frame and a torn one from a
 camera that stuck can be the same bytes, and standing is the safe choice.
-`tests/known-bugs/models/still-rendered-frame-refused.py` shows it.
+`tests/known-bugs/models/still-rendered-frame-refused.py` (before commit 4528e5ff) shows it.

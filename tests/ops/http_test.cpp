@@ -11,6 +11,7 @@
 
 #include "io/net/address.h"
 #include "ops/fleet/region.h"
+#include "ops/keys_reports.h"
 #include "ops/node/endpoints.h"
 #include "ops/poller.h"
 #include "ops/status.h"
@@ -300,6 +301,20 @@ TEST(Status, AsksAgainWhileTwoRelaysHearTwoBootsOfOneRobot) {
   EXPECT_TRUE(test::eventually([&] {
     const Result<Status> status = fleet_status({{ports[0].address(), ports[1].address()}}, {});
     return status && status->text.find("Two running robots use one key") != std::string::npos;
+  }));
+}
+
+TEST(HeardKeys, AreNotKnownWithoutAMemberThatNoDirectoryLists) {
+  States states;
+  states.add_relays()->set_name("a");
+  states.mutable_relays(0)->add_awaited("b");
+  const Port port = free_port();
+  const std::jthread relay = serve_http(port, [&](std::string_view path, auto) {
+    return HttpReply{200, path == "/state" ? states.SerializeAsString() : ""};
+  });
+  EXPECT_TRUE(test::eventually([&] {
+    const auto reports = ask_for_heard_keys({port.address()});
+    return !reports && reports.error().message.starts_with("the relay b does not answer");
   }));
 }
 

@@ -85,6 +85,16 @@ std::set<std::string_view> unseen_relays(const States& states) {
   return names;
 }
 
+std::vector<std::string_view> unheard_among(std::set<std::string_view> relays, const States& states) {
+  for (const RelayState& relay : states.relays()) {
+    for (const wire::RelayAddress& other : relay.directory()) {
+      relays.erase(other.name());
+      relays.erase(other.address());
+    }
+  }
+  return {relays.begin(), relays.end()};
+}
+
 void Registry::update(Instant now, const States& states, bool partial) {
   now_ = now;
   const auto take_all = [&](const std::string& relay, const auto& lists, bool listed) {

@@ -18,6 +18,9 @@ namespace leash::ops {
 // The relays that are up, by the others' account, but gave no state. They point into `states`.
 std::set<std::string_view> unseen_relays(const States& states);
 
+// Each is a relay's name or address. Gives those that no relay hears.
+std::vector<std::string_view> unheard_among(std::set<std::string_view> relays, const States& states);
+
 class Registry {
  public:
   template <typename State>

@@ -378,7 +378,7 @@ class Judge {
       }
     }
     // Otherwise these are likely the same relays again.
-    if (down.empty()) judge_absent(unheard_among(std::move(absent)));
+    if (down.empty()) judge_absent(unheard_among(std::move(absent), fleet_.states));
     const std::size_t all = fleet_.relays.size() + fleet_.unseen.size() + down.size();
     const auto tell = [&](const Names& names, std::string_view cause, std::string_view words) {
       if (names.empty()) return;
@@ -386,7 +386,7 @@ class Judge {
           some_of(names));
     };
     tell(down, "relay_down", "down");
-    judge_members(unheard_among(std::move(members)));
+    judge_members(unheard_among(std::move(members), fleet_.states));
     if (!fleet_.unseen.empty()) {
       add(Level::kWarning, "relays_unseen",
           "{} not answering, though other relays heard it in the last 3 s: {}. Any robots there "
@@ -405,17 +405,6 @@ class Judge {
     tell(unready, "orders_unready",
          "keeping orders from being confirmed, for want of a keyring that lists an operator, or of "
          "the other relays in `relays`");
-  }
-
-  // Each is a relay's name or address.
-  [[nodiscard]] Names unheard_among(std::set<std::string_view> relays) const {
-    for (const RelayState& relay : fleet_.states.relays()) {
-      for (const wire::RelayAddress& other : relay.directory()) {
-        relays.erase(other.name());
-        relays.erase(other.address());
-      }
-    }
-    return {relays.begin(), relays.end()};
   }
 
   // Relays that were never heard, or that have been silent for so long that they are forgotten.

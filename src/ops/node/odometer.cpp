@@ -14,15 +14,14 @@ constexpr std::size_t kMostVersionsKept = 64;
 }  // namespace
 
 void Odometer::see(Instant at, RelayState& relay) {
-  const auto before = std::exchange(boots_, {});
+  auto before = std::exchange(boots_, {});
   for (const RobotState& robot : relay.robots()) {
     if (!robot.has_telemetry()) continue;
     const wire::Telemetry& now = robot.telemetry();
-    const auto last = before.find(robot.name());
-    const bool same_boot = last != before.end() && last->second.id == robot.boot();
-    Boot& boot = boots_[robot.name()];
-    boot = same_boot ? last->second : Boot{.id = robot.boot()};
-    const bool known = std::exchange(boot.epoch, robot.epoch()) == robot.epoch() && same_boot;
+    const std::pair key(robot.name(), robot.boot());
+    boots_.insert(before.extract(key));
+    Boot& boot = boots_[key];
+    const bool known = std::exchange(boot.epoch, robot.epoch()) == robot.epoch();
 
     const auto advance = [&](std::uint64_t& total, std::uint64_t& counted, std::uint64_t count) {
       if (known && count > counted) total += count - counted;

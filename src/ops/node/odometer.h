@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
-#include <unordered_map>
+#include <utility>
 
 #include "guard/refusal.h"
 #include "ops/state.pb.h"
@@ -24,7 +24,7 @@ struct Totals {
 };
 
 // A robot adds only what it counts after it is first seen under an epoch: the rest was another
-// relay's to count.
+// relay's to count. Before a boot's first epoch there was no other relay.
 class Odometer {
  public:
   // Forgets the robots that the relay no longer lists, and sets its `versions`.
@@ -34,8 +34,7 @@ class Odometer {
 
  private:
   struct Boot {
-    std::uint64_t id = 0;
-    std::uint32_t epoch = 0;
+    std::uint32_t epoch = 1;
     std::uint64_t ticks = 0;
     Totals counts;
     std::map<std::uint64_t, WorkCounts> work;  // By `since_ticks`.
@@ -50,7 +49,7 @@ class Odometer {
 
   Totals total_;
   std::map<std::string, Version> versions_;
-  std::unordered_map<std::string, Boot> boots_;
+  std::map<std::pair<std::string, std::uint64_t>, Boot> boots_;
 };
 
 }  // namespace leash::ops

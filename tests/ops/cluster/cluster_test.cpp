@@ -670,6 +670,19 @@ TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {
   EXPECT_GT(uncounted_m() - before, -3);
 }
 
+TEST_F(Cluster, WorkBeforeARelaysFirstSampleOfARobotIsCounted) {
+  start(1, 12, 1500ms);
+  add_robot(1500ms);
+  board_.run_for(10s);
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "");
+  const Json status = status_after(6s);
+  double metres = 0;
+  for (rig::TestRobot& robot : robots_) {
+    metres += static_cast<double>(robot.pilot().tally().driven_um) / 1e6;
+  }
+  EXPECT_NEAR(status["versions"][0]["metres"].get<double>(), metres, 0.01);
+}
+
 TEST_F(Cluster, ABusyRobotsTimelineHoldsHalfAMinute) {
   start(1, 12, 500ms);
   board_.run_for(40s);
