@@ -12,3 +12,7 @@ Area: status. Status: fixed.
 it.
 
 **Test.** `test_a_server_is_ready_only_while_relays_can_use_its_answers`.
+
+**Cost.** Only a server with `http` asks, for 3 bytes in each offer. At first every server was told. The 3 bytes in some of the relay's
+replies then moved the simulated fleets of `Sites.AThinLineIsKeptFullAndDoesNotOverflow` from 378 m to 361 m, on its eight seeds. That is
+likely chance, but was not traced. Simulated servers have no `http`.

@@ -78,6 +78,7 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   host::OrderFile orders(io::notes_on(config.membership.key_file, ".orders"));
   server::Options options = config.options;
   options.orders = orders.open_copy(host::warn);
+  options.asks_verdict = !config.http.empty();
   host::ServerHost server(loop, *socket, config.membership.key, options, *model);
   server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
   server.keep_withdrawals_beside(config.membership.key_file, host::warn);

@@ -18,10 +18,13 @@ Result<std::map<std::string, io::KeysReport>> ask_for_heard_keys(
                 relay.name(), relay.why());
   }
   for (const RelayState& relay : poll.states.relays()) {
-    const auto missing = unheard_among({relay.awaited().begin(), relay.awaited().end()}, poll.states);
+    const auto missing =
+        unheard_among({relay.awaited().begin(), relay.awaited().end()}, poll.states);
     if (missing.empty()) continue;
-    return fail("the relay {} does not answer; start it, or if it is gone for good name it in `retired` in the config of {}",
-                missing.front(), relay.name());
+    return fail(
+        "the relay {} does not answer; start it, or if it is gone for good name it in `retired` in "
+        "the config of {}",
+        missing.front(), relay.name());
   }
   std::map<std::string, io::KeysReport> reports;
   const auto replies = get_every(poll.answered, "/keys", kPatience, kPatience);

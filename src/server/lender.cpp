@@ -27,6 +27,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       boot_(seed),
       shadow_(options.shadow),
       wants_running_(options.wants_running),
+      asks_verdict_(options.asks_verdict),
       next_lending_(now) {
   set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
                                        : options.sites);
@@ -197,6 +198,7 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_timed(model_.timed());
   offer.set_follows_places(true);
   offer.set_wants_running(wants_running_);
+  offer.set_asks_verdict(asks_verdict_);
   if (sites_.shared()) {
     offer.set_worth(static_cast<float>(worth_to(to)));
     offer.set_round_trip_us(wire::to_wire(to.round_trip));

@@ -81,6 +81,7 @@ class Lender {
   std::uint64_t boot_;
   bool shadow_;
   bool wants_running_;
+  bool asks_verdict_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
   wire::Farewell farewell_;

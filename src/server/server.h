@@ -30,6 +30,7 @@ struct Options {
   // It gets copies of frames and drives nobody. Set it to compare a new model with the live one
   // (journal/judging-models.md).
   bool shadow = false;
+  bool asks_verdict = false;  // Of its relays, for View::benched. That costs each offer 3 bytes.
 };
 
 // A copy of the server's state, for operators. Counts run from the start.

@@ -85,7 +85,8 @@ std::set<std::string_view> unseen_relays(const States& states) {
   return names;
 }
 
-std::vector<std::string_view> unheard_among(std::set<std::string_view> relays, const States& states) {
+std::vector<std::string_view> unheard_among(std::set<std::string_view> relays,
+                                            const States& states) {
   for (const RelayState& relay : states.relays()) {
     for (const wire::RelayAddress& other : relay.directory()) {
       relays.erase(other.name());

@@ -19,7 +19,8 @@ namespace leash::ops {
 std::set<std::string_view> unseen_relays(const States& states);
 
 // Each is a relay's name or address. Gives those that no relay hears.
-std::vector<std::string_view> unheard_among(std::set<std::string_view> relays, const States& states);
+std::vector<std::string_view> unheard_among(std::set<std::string_view> relays,
+                                            const States& states);
 
 class Registry {
  public:

@@ -107,7 +107,7 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   }
   need.set_offer_sent_us(offer.sent_us());
   need.set_closed(parts_.fitness.draining());
-  need.set_benched(server.called() > now - kCallShowsHealthFor &&
+  need.set_benched(offer.asks_verdict() && server.called() > now - kCallShowsHealthFor &&
                    health_of(now, server) >= ServerHealth::kSlow);
   server.throttle = parts_.overload.throttle_for(server.channel.link());
   need.set_throttle_ms(server.throttle / 1ms);
