@@ -5,13 +5,12 @@
 
 #include "io/net/tcp.h"
 
-#include <atomic>
-#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <future>
 #include <list>
-#include <optional>
 
 #include "base/try.h"
 #include "io/net/names.h"
@@ -27,7 +26,7 @@ using io::tcp;
 constexpr Duration kClientPatience = 10s;
 constexpr Duration kAddressesLast = 1s;
 constexpr std::size_t kMostClients = 64;
-constexpr std::size_t kHelpers = 8;
+constexpr const char* kTooBusy = "Too many such pages are being made. Ask again.\n";
 constexpr std::size_t kMostReplyBytes = 64 << 20;
 constexpr const char* kContentPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -46,7 +45,6 @@ struct Client {
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
-  std::atomic<bool> is_dropped = false;
 };
 
 // One for each address of a host. They share `result`, in which any reply outweighs any error.
@@ -99,10 +97,7 @@ class HttpServer {
   void serve(const std::shared_ptr<Client>& client) {
     clients_.remove_if([](const auto& other) { return other.expired(); });
     if (clients_.size() == kMostClients) {
-      if (const auto oldest = clients_.front().lock()) {
-        oldest->is_dropped = true;
-        oldest->stream.close();
-      }
+      clients_.front().lock()->stream.close();
       clients_.pop_front();
     }
     clients_.push_back(client);
@@ -124,13 +119,17 @@ class HttpServer {
     return {500, fmt::format("This page could not be made: {}\n", error.what())};
   }
 
-  void defer(std::shared_ptr<Client> client, std::function<HttpReply()> make) {
-    if (!helpers_) helpers_.emplace(kHelpers);
-    const auto home = client->stream.get_executor();
-    asio::post(*helpers_, [home, client = std::move(client), make = std::move(make)]() mutable {
-      HttpReply reply = client->is_dropped ? HttpReply{} : guarded(make);
-      asio::post(home, std::bind_front(send, std::move(client), std::move(reply)));
-    });
+  void defer(const std::shared_ptr<Client>& client, const std::function<HttpReply()>& make) {
+    helpers_.remove_if([](auto& one) { return one.wait_for(0s) == std::future_status::ready; });
+    const auto help = [to = client, make, home = client->stream.get_executor()]() mutable {
+      asio::post(home, std::bind_front(send, std::move(to), guarded(make)));
+    };
+    try {
+      if (helpers_.size() == kMostClients) return send(client, {503, kTooBusy});
+      helpers_.push_back(std::async(std::launch::async, help));
+    } catch (const std::system_error&) {
+      send(client, {503, kTooBusy});
+    }
   }
 
   HttpReply reply_to(const http::request<http::empty_body>& request) const {
@@ -163,7 +162,7 @@ class HttpServer {
   bool on_loopback_;
   HttpHandler handler_;
   std::list<std::weak_ptr<Client>> clients_;  // Oldest first.
-  std::optional<asio::thread_pool> helpers_;
+  std::list<std::future<void>> helpers_;
 };
 
 }  // namespace
