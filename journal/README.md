@@ -225,6 +225,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Green needs evidence](green-needs-evidence.md) | current |
 | [Judging a model before it has the fleet](judging-models.md) | current |
 | [One verdict, from relays that remember](fleet-verdict.md) | current, but the rule for a slow camera is replaced by [green-needs-evidence.md](green-needs-evidence.md) |
+| [One verdict, from what should be there](one-verdict.md) | current |
 | [What a fault cost](fault-costs.md) | current from "The estimate is deleted"; the rest is history |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as

@@ -227,6 +227,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Under the packaged service, a robot could not note its key](unit-cannot-note-taken-key.md) | fixed |
 | [`--reserved-slots 010` reserved eight](padded-reserve-read-as-octal.md) | fixed |
 | [`key_doubled` stood for an hour after both robots had signed off](key-doubled-outlasts-sign-off.md) | fixed |
+| [`keys retire` passed over a relay that no directory listed](retire-skips-unlisted-member.md) | fixed |
 | [`leash keys` forgot its own last revocation](revoke-is-not-noted.md) | fixed |
 | [`leash keys` told the operator to update relays only](keys-advice-omits-archive.md) | fixed |
 | [`retire` locked out linked replicas](retire-locks-out-linked-replicas.md) | fixed |
@@ -813,55 +814,90 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A clean exit that no relay heard was called a death](farewell-unheard.md) | fixed |
+| [A dead shared replica removed a site's fault from the region's verdict](shared-loss-hides-sites-fault.md) | fixed |
+| [A dead site ranked below a site with one dead robot](dead-site-not-ranked-worst.md) | fixed |
 | [A failover reset a local stop's age](failover-resets-stop-age.md) | fixed |
+| [A fault became a warning when a halted robot died](death-of-halted-robot-ends-fault.md) | fixed |
 | [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
+| [A longer route was called a thin line](longer-route-called-thin-line.md) | fixed |
 | [A lost robot was shown where it had been, or at the origin, and the page could not find it](lost-position-is-given-as-fresh.md) | fixed |
+| [A lost second radio was a fault](radio-down-called-a-fault.md) | fixed |
 | [A model that failed every call, or hung while idle, counted as well](ready-while-failing.md) | fixed |
 | [A parked robot stayed creeping](parked-robot-creeps.md) | fixed |
+| [A parked robot that could not drive was named nowhere](parked-robot-with-dead-base-is-well.md) | fixed |
+| [A parked robot's disk filled unseen](parked-robot-hides-full-disk.md) | fixed |
 | [A pause cut exit() short](pause-cuts-exit-short.md) | fixed |
+| [A pool that scaled to nothing raised two critical alerts](pool-scaled-to-zero-pages.md) | fixed |
+| [A relay that steered nobody was ready](relay-that-steers-nobody-is-ready.md) | fixed |
 | [A relay that was cut off while a server drained missed it for an hour](cut-off-relay-misses-drained-server.md) | fixed |
 | [A relay's restart made the watcher forget dead nodes](watcher-forgets-the-dead.md) | fixed |
+| [A replica that drained while one site was away was called lost](replica-drained-in-outage-called-lost.md) | fixed |
 | [A robot in a crash loop was well](crash-loop-is-well.md) | fixed |
 | [A robot on its fallback hid its low disk](one-trouble-hides-another.md) | fixed |
 | [A robot that came back to a relay brought old telemetry](stale-after-return.md) | fixed |
+| [A robot that crashed at every task was green](crash-loop-between-tasks-is-green.md) | fixed |
 | [A robot that drove in circles was still called halted](circling-robot-stays-halted.md) | fixed |
 | [A robot that signed off during a halt stayed a warning](signed-off-robot-halted.md) | fixed |
 | [A robot whose base blocked was driving under a green verdict](blocked-send-is-driving.md) | fixed |
 | [A robot with jammed wheels raised no alert](jammed-robot-no-alert.md) | fixed |
 | [A robot with no plans was well for a minute, and never had a cause](no-plans-no-cause.md) | fixed |
 | [A robot's last 30 s held 3 s](timeline-holds-3-s.md) | fixed |
+| [A rollout hid lost replicas](rollout-hides-lost-replicas.md) | fixed |
+| [A second failure silenced the alert for the first](same-failure-twice-silences-alert.md) | fixed |
 | [A server that drained while a relay was paused was called dead](drain-during-pause-is-a-death.md) | fixed |
 | [A server that went back to 0.3.0 counted as drained for good](rolled-back-server-stays-drained.md) | fixed |
+| [A server whose every plan was late was ready](useless-server-is-ready.md) | fixed |
 | [A server whose requests were lost was never blamed](lost-requests-never-blamed.md) | fixed |
+| [A shared server at the site hid a cut line](server-on-site-hides-cut-line.md) | fixed |
+| [A silent address was given to the wrong site](dead-site-is-only-a-warning.md) | fixed |
 | [A silent name server froze a watcher on its last verdict](dns-freezes-watcher.md) | fixed |
+| [A silent site's orders left the page](orders-vanish-when-site-is-unseen.md) | fixed |
+| [A site that had never heard its pool had no finding](cut-line-is-green-after-restart.md) | fixed |
+| [A site's critical alert listed other sites' causes](fault-page-names-other-sites-cause.md) | fixed |
+| [A site's page did not name its site](site-page-does-not-name-its-site.md) | fixed |
+| [A site's page was green while the region called the site a fault](sites-own-page-omits-wrong-site.md) | fixed |
+| [A slow spell stayed a fault after the robots parked](mended-model-stays-a-fault.md) | fixed |
 | [A tapped robot was covered by its own panel](panel-covers-tapped-robot.md) | fixed |
 | [A watcher never asked a relay at its new address](watcher-loses-moved-relay.md) | fixed |
 | [After a relay's outage, driving robots were called unheard](relay-remembers-returned-robots.md) | fixed |
 | [An ample pool was called short after a slow spell](ample-pool-called-short.md) | fixed |
 | [An exception in a status page would end the relay](exception-in-status-ends-relay.md) | fixed |
+| [An order's count left out a silent robot](order-count-omits-silent-robot.md) | fixed |
+| [Busy relays of 0.4.0 were said to want no slots](old-relays-want-no-slots.md) | fixed |
+| [Counts by version lost the first seconds of each boot](versions-lose-first-seconds.md) | partly fixed |
 | [Every robot stood, and the verdict was well](stands-while-well.md) | fixed |
 | [Given one name for all relays, status took only the first to answer](status-sees-one-relay-of-a-name.md) | fixed |
 | [Holds were counted as local stops](holds-counted-as-local-stops.md) | fixed |
 | [Late commands never reached status or the alert](late-commands-uncounted.md) | fixed |
 | [On a swamped cell, status called sound servers too slow](swamped-cell-blames-servers.md) | fixed |
+| [One dead relay was counted twice](dead-relay-counted-twice.md) | fixed |
+| [One key at two relays was missed](doubled-key-on-two-relays-is-missed.md) | fixed |
 | [One lost datagram made a server's clean stop a fault](lost-drain-is-a-death.md) | fixed |
+| [Open timelines blocked the watcher](timelines-block-the-watcher.md) | fixed |
 | [Parked robots made a fault a warning](parked-robots-dilute-fault.md) | fixed |
+| [Plans of no speed were blamed on a short pool](standing-model-is-blamed-on-pool.md) | fixed |
 | [Releasing a local stop gave a false stall](stalled-after-stop.md) | fixed |
 | [Robots with a late camera crawled under a green verdict](late-camera-crawl.md) | fixed |
 | [Short holds turned a fleet with no plans green](holds-hide-no-plans.md) | fixed |
 | [Small false answers of status](status-leads.md) | fixed |
 | [Some dropped packets were in no metric](drops-in-no-metric.md) | fixed |
 | [Sound servers were blamed beside nodes of 0.4.0](sound-servers-blamed-beside-old-nodes.md) | fixed |
+| [Speeds were those of the commands](slow-wheels-count-as-full-speed.md) | fixed |
 | [Status misjudged model versions](versions-misjudged.md) | fixed |
 | [Status missed 97% of a model's late calls](late-calls-uncounted.md) | fixed |
 | [Status said things that it had not measured](status-false-words.md) | fixed |
 | [Status through a watcher exited with 5 when no relay answered](status-through-watcher-exit.md) | fixed |
+| [Status was green while a member was missing](status-hides-missing-member.md) | fixed |
 | [Status was green while robots crawled](crawl-is-green.md) | fixed |
+| [The alert for a missed revocation ended when the other relay died](dead-relay-ends-keyring-alert.md) | fixed |
+| [The alert for differing keyrings missed a relay with no site](keyring-alert-misses-relay-with-no-site.md) | fixed |
 | [The header said false things while a fault began or ended](false-words-in-a-fault.md) | fixed |
 | [The missed-ticks alert came back after a lost scrape](missed-ticks-alert-returns.md) | fixed |
+| [The page could not list the robots that did not obey](cannot-list-robots-that-do-not-obey.md) | fixed |
 | [The pool's line gave a wrong count when one version was short](short-version-wrong-advice.md) | fixed |
 | [The verdict can stay green when half of the answers are late](half-late-answers-stay-green.md) | fixed |
 | [Two relays with one name hid half of the fleet](two-relays-one-name.md) | fixed |
+| [Two watchers kept a dead fleet driving](two-watchers-keep-dead-fleet-driving.md) | fixed |
 | [With a slowed model, status flapped to well while robots crawled](crawl-flaps-to-well.md) | fixed, with [half-late-answers-stay-green.md](half-late-answers-stay-green.md) |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
