@@ -8,74 +8,64 @@ at each step after the capture, and `plan` is what the model asked for, if it wa
 left out unless the log confirms all its steps. See docs/replay.md.
 """
 import argparse
-import bisect
 import csv
 import json
 import subprocess
 import sys
 from collections import defaultdict
-from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
-TICK_S = 0.02
+TICK_MS = 20
 
 
 class Command(NamedTuple):
-    time: float
     speeds: tuple[float, float]
     on_plan: bool
 
 
-Commands = dict[str, list[Command]]  # By boot, in order of time.
-
-
-def seconds(time: str) -> float:
-    return datetime.fromisoformat(time.replace("Z", "+00:00")).timestamp()
+Commands = dict[tuple[str, int], Command]  # By boot and tick, which no wall clock's step disturbs.
 
 
 def read_commands(path: Path) -> Commands:
-    commands: Commands = defaultdict(list)
     with path.open(newline="", encoding="utf-8", errors="replace") as file:
-        for row in csv.DictReader(file):
-            if row["confirmed"] == "1" and row["time"]:
-                commands[row["boot"]].append(Command(
-                    seconds(row["time"]), (float(row["v"]), float(row["w"])),
-                    row["source"] == "plan"))
-    for of_boot in commands.values():
-        of_boot[:] = sorted(set(of_boot))  # A robot's own folder and its archive may both be named.
-    return commands
+        return {(row["boot"], int(row["tick"])):
+                Command((float(row["v"]), float(row["w"])), row["source"] == "plan")
+                for row in csv.DictReader(file) if row["confirmed"] == "1"}
 
 
-def command_at(commands: list[Command], time: float) -> Command | None:
-    """None unless just one tick has that time. A clock that was set back gives two."""
-    first, end = (bisect.bisect(commands, at, key=lambda command: command.time)
-                  for at in (time - 1.5 * TICK_S, time))
-    return commands[end - 1] if 1 <= end - first <= 2 else None
+def read_episodes(path: Path) -> list[list[dict[str, Any]]]:
+    episodes = defaultdict(list)
+    with path.open(encoding="utf-8") as lines:
+        for frame in sorted(map(json.loads, lines), key=lambda frame: frame["robot"]):
+            if frame["instruction"] and frame["tick"] is not None:
+                episodes[frame["boot"], frame["instruction_id"]].append(frame)
+    return [sorted(frames, key=lambda frame: frame["frame"]) for frames in episodes.values()]
 
 
 def make_rows(frames: Path, commands: Commands, steps: int,
-              step_s: float) -> Iterator[dict[str, Any]]:
-    episodes: dict[tuple[str, int], tuple[int, float]] = {}
-    lengths: dict[int, int] = defaultdict(int)
-    with frames.open(encoding="utf-8") as lines:
-        once = {(frame["boot"], frame["frame"]): frame for frame in map(json.loads, lines)}
-        for frame in sorted(once.values(), key=lambda frame: (frame["robot"], frame["time"])):
-            time = seconds(frame["time"])
-            after = [command for step in range(steps) if (
-                command := command_at(commands[frame["boot"]], time + (step + 0.5) * step_s))]
-            if not frame["instruction"] or len(after) < steps:
-                continue
-            episode, start = episodes.setdefault((frame["boot"], frame["instruction_id"]),
-                                                 (len(episodes), time))
+              step_ms: float) -> Iterator[dict[str, Any]]:
+    def ticks_of(frame: dict[str, Any]) -> list[int]:
+        """The middle of each step, from the middle of the capture's tick."""
+        return [frame["tick"] + int(0.5 + (step + 0.5) * step_ms / TICK_MS)
+                for step in range(steps)]
+
+    def is_confirmed(frame: dict[str, Any]) -> bool:
+        return all((frame["boot"], tick) in commands for tick in ticks_of(frame))
+
+    episodes = (list(filter(is_confirmed, episode)) for episode in read_episodes(frames))
+    for episode_index, episode in enumerate(filter(None, episodes)):
+        for frame_index, frame in enumerate(episode):
+            after = [(tick, commands[frame["boot"], tick]) for tick in ticks_of(frame)]
+            first, last = frame["instruction_ticks"] or (0, -1)
             yield {
-                "episode_index": episode, "frame_index": lengths[episode],
-                "timestamp": round(time - start, 3), "robot": frame["robot"],
-                "task": frame["instruction"], "image": frame["image"], "views": frame["views"],
-                "goal": frame["goal"], "state": frame["state"],
-                "action": [command.speeds for command in after],
-                "on_plan": [command.on_plan for command in after], "plan": frame["plan"]}
-            lengths[episode] += 1
+                "episode_index": episode_index, "frame_index": frame_index,
+                "timestamp": (frame["tick"] - episode[0]["tick"]) * TICK_MS / 1000,
+                "robot": frame["robot"], "task": frame["instruction"], "image": frame["image"],
+                "views": frame["views"], "goal": frame["goal"], "state": frame["state"],
+                "action": [command.speeds for _, command in after],
+                "on_plan": [command.on_plan and first <= tick <= last for tick, command in after],
+                "plan": frame["plan"]}
 
 
 def main() -> None:
@@ -93,7 +83,7 @@ def main() -> None:
                         "--csv", out / "commands.csv"]) not in (0, 1, 3):
         sys.exit(2)
     rows = make_rows(out / "frames.jsonl", read_commands(out / "commands.csv"), given.steps,
-                     given.step_ms / 1000)
+                     given.step_ms)
     count = 0
     with (out / "table.jsonl").open("w") as table:
         for count, row in enumerate(rows, 1):

@@ -75,6 +75,7 @@ void Replay::Differences::add(double difference, const std::string& frame) {
 }
 
 std::string Replay::Differences::describe(std::string_view unit) const {
+  if (all.empty()) return "was not compared, since none of those plans drove";
   std::vector<double> sorted = all;
   std::ranges::sort(sorted);
   return fmt::format("differs by {:.6f} {} at the median, {:.6f} at p95 and {:.6f} at most{}",
@@ -136,16 +137,20 @@ Result<> Replay::take(const log::KeptFrame& frame) {
   const bool was_done = wire::says_done(logged.named());
   std::string cells;
   if (const Result<wire::Plan> plan = plan_for(frame)) {
-    const auto [m_s, rad_s, longer_s] = compare(logged, *plan);
+    std::string differences = ",,";
+    if (logged.has_steps()) {
+      const auto [m_s, rad_s, longer_s] = compare(logged, *plan);
+      speed_.add(m_s, which);
+      turn_rate_.add(rad_s, which);
+      other_length_ += std::abs(longer_s) > to_seconds(kTickPeriod) ? 1 : 0;
+      differences = fmt::format("{:.6f},{:.6f},{:.3f}", m_s, rad_s, longer_s);
+    }
     const bool done = wire::says_done(plan->named());
-    speed_.add(m_s, which);
-    turn_rate_.add(rad_s, which);
+    ++planned_;
     versions_.insert(log::printable(plan->model_version().name()));
     other_done_ += done != was_done ? 1 : 0;
-    other_length_ += std::abs(longer_s) > to_seconds(kTickPeriod) ? 1 : 0;
-    cells =
-        fmt::format("{},{:.6f},{:.6f},{:.3f},{:d},{:d},", csv_text(plan->model_version().name()),
-                    m_s, rad_s, longer_s, was_done, done);
+    cells = fmt::format("{},{},{:d},{:d},", csv_text(plan->model_version().name()), differences,
+                        was_done, done);
   } else {
     if (planless_++ == 0) first_failure_ = fmt::format("{}: {}", which, plan.error().message);
     cells = fmt::format(",,,,{:d},,{}", was_done, csv_text(plan.error().message));
@@ -158,10 +163,10 @@ Result<> Replay::take(const log::KeptFrame& frame) {
 }
 
 Result<std::string> Replay::summary() const {
-  if (speed_.all.empty() && planless_ > 0) {
+  if (planned_ == 0 && planless_ > 0) {
     return fail("none of {} frames got a plan; the first was {}", planless_, first_failure_);
   }
-  if (speed_.all.empty()) {
+  if (planned_ == 0) {
     return fail("there is no frame to replay: {}",
                 too_old_ > 0 ? "releases up to 0.4.0 kept frames without their state"
                              : "a robot's own folder has the frames of its latest plans, unless "
@@ -169,7 +174,7 @@ Result<std::string> Replay::summary() const {
   }
   std::string text = fmt::format(
       "frames   {} got a plan from model {}, and had one from model {}\nspeed    {}\nturn     {}\n",
-      speed_.all.size(), fmt::join(versions_, " or "), fmt::join(logged_versions_, " or "),
+      planned_, fmt::join(versions_, " or "), fmt::join(logged_versions_, " or "),
       speed_.describe("m/s"), turn_rate_.describe("rad/s"));
   if (other_done_ > 0) text += fmt::format("done     differs for {}\n", other_done_);
   if (other_length_ > 0) text += fmt::format("length   differs for {}\n", other_length_);

@@ -47,6 +47,7 @@ class Replay {
   Differences turn_rate_;
   std::set<std::string> logged_versions_;
   std::set<std::string> versions_;
+  std::size_t planned_ = 0;
   std::size_t too_old_ = 0;
   std::size_t other_done_ = 0;
   std::size_t other_length_ = 0;

@@ -52,6 +52,7 @@ void DatedVisitor::on_record(const Record& record) {
   if (record.has_boot()) begin(record.boot());
   if (record.has_anchor()) {
     tick_zeros_[record.tick()] = tick_zero_of(record);
+    on_clock(record.tick(), tick_zero_of(record));
     if (tick_zeros_.size() > kAnchorsKept) tick_zeros_.erase(tick_zeros_.begin());
   }
   if (record.has_unlisted_since() && needs(record.body_case())) note_left_out(record);

@@ -36,6 +36,8 @@ class DatedVisitor : public RowVisitor {
   virtual void on_dated_record(When /*time*/, const Record& /*record*/) {}
   virtual void on_dated_row(When /*time*/, const Row& /*row*/) {}
   virtual void on_batch(Tick /*ticks_run*/) {}
+  // For each Anchor that is read, in the window or not.
+  virtual void on_clock(Tick /*from*/, WallTime /*tick_zero*/) {}
   virtual void tell(const std::string& /*finding*/) {}
   // Whether its answer lacks something if the robot left out records of that kind.
   [[nodiscard]] virtual bool needs(Record::BodyCase /*kind*/) const { return false; }

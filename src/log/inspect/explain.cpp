@@ -44,9 +44,29 @@ std::string explain_command(const Moment& moment) {
   return text;
 }
 
+bool is_on_a_plan(const Moment& moment) {
+  return moment.confirmed && moment.candidates.front().plan;
+}
+
+// A plan drives on, or brakes, after the next instruction has come.
+std::string explain_instruction(const Moment& moment) {
+  const auto words = [](const Instruction& one) {
+    return one.id() == 0 ? "none: parked" : in_quotes(one.text()) + describe_task(one);
+  };
+  if (!moment.instruction) return "";
+  const Instruction& latest = moment.instruction->instruction();
+  if (!is_on_a_plan(moment) || !moment.plan || moment.plan->instruction() == latest.id())
+    return line("instruction", words(latest));
+  return line("instruction",
+              moment.plans_instruction
+                  ? words(*moment.plans_instruction)
+                  : fmt::format("number {}; `log show` has its words, if they are left",
+                                moment.plan->instruction())) +
+         line("by then", describe(*moment.instruction, moment.boot));
+}
+
 std::string explain_plan(const Moment& moment, const Schedule& plan) {
-  const bool in_use = moment.confirmed && moment.candidates.front().plan;
-  const std::string last = in_use ? "" : "last ";
+  const std::string last = is_on_a_plan(moment) ? "" : "last ";
   const double age_s = to_seconds(frame_age(plan, moment.tick, moment.boot));
   return line(last + "frame", fmt::format("{}{}", plan.frame(),
                                           moment.boot.has_linear()
@@ -72,12 +92,7 @@ std::string explain_state(const Moment& moment) {
   if (moment.pose) text += explain_point(*moment.pose, moment.time);
   for (const auto& [time, note] : moment.marks)
     text += line("marked", local_text(time) + "  " + note);
-  if (moment.instruction) {
-    const Instruction& order = moment.instruction->instruction();
-    text += line("instruction", order.id() == 0 ? "none: parked"
-                                                : fmt::format("{}{}", in_quotes(order.text()),
-                                                              describe_task(order)));
-  }
+  text += explain_instruction(moment);
   if (moment.priority) text += line("priority", describe(*moment.priority, moment.boot));
   if (moment.pin) text += line("pin", describe(*moment.pin, moment.boot));
   if (moment.orders) {

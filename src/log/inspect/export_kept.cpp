@@ -28,6 +28,9 @@ Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, 
 
 Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save) {
   std::uint64_t saved_goal = 0;
+  const auto json_or_null = [](const auto& value) {
+    return (value ? nlohmann::json(*value) : nlohmann::json()).dump();
+  };
   const auto write = [&](const KeptFrame& frame) -> Result<> {
     const Image& image = frame.image;
     const std::string stem =
@@ -48,12 +51,13 @@ Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out,
     fmt::print(out,
                R"({{"time":"{}","robot":{},"boot":"{:016x}","frame":{},"image":"{}.jpg",)"
                R"("views":{{{}}},"goal":{},"state":{},"instruction_id":{},"instruction":{},)"
-               "\"plan\":{}}}\n",
+               R"("tick":{},"instruction_ticks":{},"plan":{}}})"
+               "\n",
                utc_text(frame.captured), json_text(frame.robot), image.boot(), image.frame(), stem,
                fmt::join(views, ","), image.goal().empty() ? "null" : json_text(goal),
                nlohmann::json(std::vector(image.state().begin(), image.state().end())).dump(),
-               frame.plan != nullptr ? frame.plan->instruction() : image.instruction_id(),
-               image.has_unix_us() ? json_text(image.instruction()) : "null",
+               frame.instruction(), image.has_unix_us() ? json_text(image.instruction()) : "null",
+               json_or_null(frame.tick), json_or_null(frame.instruction_ticks),
                frame.plan != nullptr ? '{' + json_fields_of(*frame.plan) + '}' : "null");
     return {};
   };

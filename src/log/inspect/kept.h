@@ -20,8 +20,17 @@ Findings findings_of(const ImageIndex& images);
 struct KeptFrame {
   WallTime captured;
   Image image;
-  const Schedule* plan = nullptr;  // The first that was made of it, if the log has any.
-  std::string robot;               // Empty if nothing says.
+  // The first that was made of it, if the log has any. One that said `done`, and never drove, has
+  // no steps.
+  const Schedule* plan = nullptr;
+  std::string robot;         // Empty if nothing says.
+  std::optional<Tick> tick;  // Of the capture, if the log shows it beyond doubt.
+  // The first and the last that a plan for its instruction drove, of those near the window.
+  std::optional<std::pair<Tick, Tick>> instruction_ticks;
+
+  [[nodiscard]] std::uint32_t instruction() const {
+    return plan != nullptr ? plan->instruction() : image.instruction_id();
+  }
 };
 
 // Gives the frames of the ring and the clips, once each, in order of time. Here and for points, a

@@ -74,6 +74,8 @@ class MomentFinder final : public DatedVisitor {
   Moment finish(const BootIndex& whole, bool to_the_end) {
     moment_.boot = boot();
     moment_.running = whole.running;
+    if (moment_.plan && instructions_.contains(moment_.plan->instruction()))
+      moment_.plans_instruction = instructions_.at(moment_.plan->instruction());
     if (moment_.tick >= ticks_run_) moment_.last_record = time_of(ticks_run_);
     moment_.end_may_be_lost = moment_.last_record && !whole.running && !end_was_noted();
     if (to_the_end && !settled_ && !whole.ending.clean && whole.missing_after) {
@@ -145,6 +147,8 @@ class MomentFinder final : public DatedVisitor {
       }
     };
     if (record.has_instruction()) keep(moment_.instruction, "instruction");
+    if (record.has_instruction() && record.tick() <= moment_.tick)
+      instructions_[record.instruction().id()] = record.instruction();
     if (record.has_priority()) keep(moment_.priority, "priority");
     if (record.has_pin()) keep(moment_.pin, "pin");
     if (record.has_orders()) keep(moment_.orders, "orders");
@@ -258,7 +262,8 @@ class MomentFinder final : public DatedVisitor {
   bool done_ = false;  // By the model's word, with no instruction since.
   Tick ticks_run_ = 0;
   std::optional<DatedText> hindered_;
-  std::map<std::uint64_t, Schedule> schedules_;  // That may yet start, by id.
+  std::map<std::uint32_t, Instruction> instructions_;  // Up to the moment, by id.
+  std::map<std::uint64_t, Schedule> schedules_;        // That may yet start, by id.
 
   // These four are about the time since the last plan started.
   std::optional<Lease> lease_;

@@ -54,9 +54,10 @@ struct Moment {
   WallTime time;
   std::vector<Candidate> candidates;  // One, if it is confirmed.
   bool confirmed = false;
-  std::string why_none;               // If there is no candidate.
-  std::optional<Schedule> plan;       // The last one to start by then.
-  std::optional<Record> instruction;  // These seven were in force.
+  std::string why_none;                          // If there is no candidate.
+  std::optional<Schedule> plan;                  // The last one to start by then.
+  std::optional<Instruction> plans_instruction;  // The one that it was made for.
+  std::optional<Record> instruction;             // These seven were in force.
   std::optional<Record> priority;
   std::optional<Record> pin;
   std::optional<Record> orders;

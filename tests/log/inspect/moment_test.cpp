@@ -21,6 +21,18 @@ class At : public Afternoon {
   }
 };
 
+TEST_F(At, CreditsACommandToTheInstructionOfItsOwnPlan) {
+  drive.instruct("turn left");
+  drive.run(4500ms);
+  drive.pilot().chain_instruction(rig::DriveOptions().origin + 4500ms, "turn right");
+  drive.run(5s);
+  drive.shut_down();
+  EXPECT_THAT(answer(4600ms),
+              AllOf(HasSubstr("driving at"), HasSubstr("instruction  \"turn left\""),
+                    testing::ContainsRegex("by then .*turn right")));
+  EXPECT_THAT(answer(8s), HasSubstr("instruction  \"turn right\""));
+}
+
 TEST_F(At, AgreesWithTheMotorsAcrossSegments) {
   drive.run_wildly(21min);
   drive.shut_down();

@@ -264,6 +264,17 @@ TEST_F(Folders, ATimeWithNoDateIsOnTheDayOfTheNewestBoot) {
   EXPECT_THAT(run(ask), AllOf(HasSubstr("bumper"), Not(HasSubstr("different days"))));
 }
 
+TEST_F(Folders, AFrameWithNoPlanHasNoTickIfTheClockShowedItsTimeTwice) {
+  drive("own", 1, 0s, [](rig::Drive& robot) {
+    robot.wall_step = -2s;
+    robot.run(10s);
+  });
+  put_clip("own", 1, closed(block_at(1s) + block_at(4s) + block_at(8s)));
+  EXPECT_EQ(run("log export own --frames out"), "exit 0");
+  EXPECT_THAT(test::text_of("out/frames.jsonl"),
+              testing::ContainsRegex(R"("tick":50,.*"tick":null,.*"tick":500,)"));
+}
+
 TEST_F(Folders, AStopIsInTheWindowOfItsLeasesEnd) {
   drive("own", 1, 0s, [](rig::Drive& robot) {
     const Instant origin = rig::DriveOptions().origin;

@@ -225,6 +225,32 @@ def test_the_example_makes_a_table_for_training(site, archive):
     assert list(map(json.loads, (site.folder / "twice/table.jsonl").open())) == rows
 
 
+def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site):
+    def policy(inputs):
+        time.sleep(0.05)
+        return {"actions": steady(0.4, turn[inputs["prompt"][0].decode()])}
+
+    turn = {"left": 0.5, "right": -0.5}
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/rig/stepped_clock.c", "-o", "stepped.so",
+        cwd=site.folder)
+    (site.folder / "step").write_bytes(bytes(8))
+    site.server(Kserve(policy).url, slots=2)
+    robot = site.robot("left", prefix=["env", "LD_PRELOAD=./stepped.so", "STEP_FILE=step"],
+                       log="keep_days = 1").drives(1)
+    with (site.folder / "step").open("r+b") as step:
+        step.write(struct.pack("q", -2 * 10**9))
+    robot.do("robot.set_task('right')")
+    robot.drives(1).exit()
+    run(sys.executable, ROOT / "examples/training_table.py", "set", robot.log, "--steps", 10,
+        "--leash", LEASH, cwd=site.folder)
+    rows = list(map(json.loads, (site.folder / "set/table.jsonl").open()))
+    assert {row["task"] for row in rows} == set(turn)
+    assert any(w < 0 for row in rows if row["task"] == "left" for _, w in row["action"])
+    for row in rows:  # A new task's first plan may still be slowing the last one's turn.
+        turns = [w for (_, w), on_plan in zip(row["action"], row["on_plan"]) if on_plan]
+        assert all(w / turn[row["task"]] >= 0 for w in turns[2:]), row
+
+
 def stick_clips(site):
     run("gcc", "-shared", "-fPIC", Path(__file__).parent / "stuck_clip.c", "-o", "stuck.so",
         cwd=site.folder)

@@ -6,7 +6,7 @@ import zlib
 import numpy as np
 import pytest
 
-from rig import ROOT, SMALL, Kserve
+from rig import NUMBERED, ROOT, SMALL, Kserve, steady, wait_for
 
 CAMERAS = """
 import numpy as np
@@ -84,6 +84,23 @@ def test_a_replay_names_the_damage_that_cost_it_frames(site):
     done, rows = replay(site, model.url, SMALL, robot.log)
     assert 0 < len(rows) < len(whole)
     assert done.returncode == 1 and "skipped  damage" in done.stdout
+
+
+def test_a_model_that_never_says_done_stands_out(site):
+    def model(goal_m):
+        def policy(inputs):
+            time.sleep(0.05)
+            return {"actions": steady(0.5),
+                    "done": [float(inputs["observation/state"].ravel()[0] > goal_m)]}
+        return Kserve(policy).url
+
+    site.server(model(0.5), SMALL + NUMBERED, slots=2)
+    robot = site.robot(log="keep_days = 1")
+    assert wait_for(lambda: any(end[2] == "DONE" for end in robot.events("end")), 30)
+    robot.exit()
+    done, rows = replay(site, model(99), SMALL + NUMBERED, robot.log)
+    assert done.returncode == 0 and "done     differs for 1\n" in done.stdout
+    assert [row["done"] for row in rows if row["logged_done"] == "1"] == ["0"]
 
 
 def test_frames_of_the_last_release_are_exported_but_not_replayed(site):
