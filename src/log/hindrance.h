@@ -7,8 +7,12 @@
 #include <vector>
 
 #include "log/record.pb.h"
+#include "units/units.h"
 
 namespace leash::log {
+
+// A camera that is sound can be silent for this long.
+inline constexpr Duration kLongestFrameGap = 200ms;
 
 std::string_view describe(Hindrance::Reason reason);
 

@@ -35,7 +35,7 @@ void RecapKeeper::add(Batch batch) {
     const bool can_never_start = old.has_schedule() && old.schedule().id() != running_schedule_ &&
                                  old.schedule().first_tick() < batch.ticks_run();
     return can_never_start || old.has_refusals() || old.has_done() || old.has_stop() ||
-           old.has_track() || old.has_marked();
+           old.has_track() || old.has_marked() || old.has_lapse();
   });
 }
 

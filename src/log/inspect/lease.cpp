@@ -1,8 +1,11 @@
 #include "log/inspect/lease.h"
 
+#include <fmt/ranges.h>
+
 #include <utility>
 
 #include "base/time.h"
+#include "log/hindrance.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -11,8 +14,7 @@ namespace {
 // An answer that comes by then was on its way.
 constexpr Tick kJustAfter = 500ms / kTickPeriod;
 
-// A camera that is sound can be silent for this long.
-constexpr Tick kFrameGap = 200ms / kTickPeriod;
+constexpr Tick kFrameGap = kLongestFrameGap / kTickPeriod;
 
 // How long after it began a hindrance can be logged. Some show only after a silence, or after a
 // relay has seen some calls fail.
@@ -62,6 +64,7 @@ void Lease::add(const Record& record, const Boot& boot, bool done) {
                   ? halted_by_
                   : words_for(record.brake().reason(), done);
   }
+  if (record.has_lapse()) lapse_ = record.lapse();
   if (record.has_hindrance()) add_hindrance(record, describe(record, boot));
   if (record.has_instruction() && record.instruction().chained() == 0)
     add_instruction(record, done);
@@ -117,9 +120,15 @@ std::string Lease::why_it_ended(bool drove_on) const {
   const std::string ran_out =
       fmt::format("the lease of frame {} ran out before another plan came", frame_);
   if (!hindrance_.empty()) return ran_out + ": " + hindrance_;
-  if (!refused_.empty()) return ran_out + ": " + refused_ + found_later_;
+  std::vector<std::string> causes = causes_in(lapse_.value_or(Lapse()));
+  if (!refused_.empty()) causes.insert(causes.begin(), refused_);
+  if (!causes.empty()) {
+    return fmt::format("{}: {}{}", ran_out, fmt::join(causes, "; "),
+                       found_later_.empty() ? afterwards_.value_or("") : found_later_);
+  }
   if (!found_later_.empty()) return ran_out + found_later_;
-  return ran_out + afterwards_.value_or(drove_on ? ": the next answer was late or lost" : "");
+  if (afterwards_ || !drove_on) return ran_out + afterwards_.value_or("");
+  return ran_out + ": " + (lapse_ ? describe(*lapse_) : "the log does not say why");
 }
 
 }  // namespace leash::log

@@ -38,6 +38,7 @@ class Lease {
   std::string hindrance_;    // In force at its end, or later found to have been.
   std::string found_later_;  // One that may have begun on either side of its end.
   std::string refused_;
+  std::optional<Lapse> lapse_;
   // Once set, something new has come up, and nothing later explains why it was not renewed.
   std::optional<std::string> afterwards_;
   bool done_just_after_ = false;

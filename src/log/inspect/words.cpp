@@ -79,6 +79,10 @@ std::string describe_stop(const TimedStop& stop) {
       stop.from_angular_urad_s() / 1e6, stop.too_slow() ? ", which is too slow" : "");
 }
 
+std::string describe_camera_lag(std::uint32_t ms) {
+  return fmt::format("the camera's frames reach the robot {} ms old", ms);
+}
+
 // A plan waits for a sync too, which the relay counts with the model's time.
 std::string describe_hindrance(const Hindrance& hindrance) {
   const bool is_ordered =
@@ -92,6 +96,10 @@ std::string describe_hindrance(const Hindrance& hindrance) {
   for (const int other : hindrance.others()) words += fmt::format("; also, {}", words_of(other));
   if (!hindrance.restraints().empty()) {
     return fmt::format("{} ({})", words, printable(hindrance.restraints()));
+  }
+  if (hindrance.camera_lag_ms() > 0) {
+    if (hindrance.reason() == Hindrance::NO_PLANS) words = "no plan comes of them";
+    words = describe_camera_lag(hindrance.camera_lag_ms()) + ", and " + words;
   }
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
   return fmt::format("{}, given that its own disk takes {} ms to log each plan", words,
@@ -175,6 +183,8 @@ std::string describe(const Record& record, const Boot& boot) {
       return "noted its pose and odometry";
     case Record::kMarked:
       return "marked: " + in_quotes(record.marked().note());
+    case Record::kLapse:
+      return "the lease ran out: " + describe(record.lapse());
     case Record::BODY_NOT_SET:
       break;
   }
@@ -197,6 +207,31 @@ std::string describe(const NamedValues& values) {
     text += fmt::format(", {} = {:g}", printable(named.name()), named.value());
   }
   return text;
+}
+
+std::vector<std::string> causes_in(const Lapse& lapse) {
+  std::vector<std::string> causes;
+  if (lapse.camera_gap_ms() > 0)
+    causes.push_back(
+        fmt::format("the camera gave no fresh frame for {} ms", lapse.camera_gap_ms()));
+  if (lapse.camera_lag_ms() > 0) causes.push_back(describe_camera_lag(lapse.camera_lag_ms()));
+  if (lapse.sync_ms() > 0) {
+    causes.push_back(fmt::format("the next plan waited {} ms for the log's disk", lapse.sync_ms()));
+  } else if (lapse.awaited() == Lapse::START) {
+    causes.emplace_back("the next answer had only just come");
+  }
+  if (lapse.awaited() == Lapse::ANSWER) {
+    causes.push_back(
+        fmt::format("a frame that was sent {} ms before had no answer yet", lapse.answer_ms()));
+  }
+  return causes;
+}
+
+std::string describe(const Lapse& lapse) {
+  const std::vector<std::string> causes = causes_in(lapse);
+  if (!causes.empty()) return fmt::to_string(fmt::join(causes, "; "));
+  return lapse.awaited() == Lapse::FRAME ? "no newer frame had been sent"
+                                         : "the robot had refused the newer frames' plans";
 }
 
 std::string describe(const Damage& damage) {

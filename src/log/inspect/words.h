@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/hindrance.h"
 #include "log/read/reader.h"
@@ -26,6 +27,9 @@ std::string describe(const NamedValues& values);
 // After a comma, the caller's own id, if there is one.
 std::string describe_task(const Instruction& instruction);
 std::string describe(const Orders::Order& order);
+std::string describe(const Lapse& lapse);
+// Those of the camera, the disk and the answer that kept the next plan away.
+std::vector<std::string> causes_in(const Lapse& lapse);
 std::string describe(const Damage& damage);
 std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
 std::string describe_deletion(const std::string& segment);

@@ -69,7 +69,8 @@ void LogFeed::replace_spare(log::Record::BodyCase kind, log::Record& record) {
 }
 
 void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
-                             std::string_view restraints, log::Reasons others) {
+                             std::string_view restraints, log::Reasons others,
+                             Duration camera_lag) {
   constexpr std::size_t kMostBytes = 500;
   log::Hindrance& record = *note(now, log::Record::kHindrance).mutable_hindrance();
   record.set_reason(reason);
@@ -78,6 +79,8 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   if (sync_times_.median() > kCostlySync) record.set_sync_ms(sync_times_.median() / 1ms);
   if (reason == log::Hindrance::CAMERA_SILENT) {
     record.set_awaited_since(grid_.tick_at(std::max(last_frame, grid_.origin)));
+  } else if (reason == log::Hindrance::TOO_LATE || reason == log::Hindrance::NO_PLANS) {
+    record.set_camera_lag_ms(camera_lag / 1ms);
   } else if (reason == log::Hindrance::LOG_FAILED || reason == log::Hindrance::LOG_STALLED) {
     record.set_awaited_since(grid_.tick_at(std::max(first_sent_at_, grid_.origin)));
   }

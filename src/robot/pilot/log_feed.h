@@ -30,7 +30,8 @@ class LogFeed {
   // long outage it may replace the last of its kind, and then says so.
   log::Record& note(Instant now, log::Record::BodyCase kind);
   void note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
-                      std::string_view restraints = {}, log::Reasons others = 0);
+                      std::string_view restraints = {}, log::Reasons others = 0,
+                      Duration camera_lag = {});
   // Unless it is wanted `soon`, it waits for whichever batch comes next.
   void note_track(Instant now, log::Track track, bool soon);
   void count(Instant now, guard::Refusal refusal);

@@ -82,12 +82,14 @@ Pilot::Pilot(PilotSettings settings, PilotPorts& ports)
 bool Pilot::note_frame(Instant now, FrameNumber number, Instant captured) {
   if (!gate_.note_frame(now, number, captured)) return false;
   if (captured < now - settings_.limits.accept_within) return false;
+  waits_.on_frame(number, now - captured, now - camera_seen_at_);
   camera_seen_at_ = now;
   return true;
 }
 
 void Pilot::note_sent(FrameNumber number, std::uint32_t checksum) {
   gate_.note_sent(number, checksum);
+  waits_.on_sent(reported_at_, number);
 }
 
 Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
@@ -155,6 +157,8 @@ void Pilot::set_pin(Instant now, Pin pin, std::uint32_t pins) {
 }
 
 void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
+  if (BootId{plan.frame().boot()} == settings_.boot)
+    waits_.on_answer(FrameNumber{plan.frame().number()});
   if (!is_labelled(plan)) return feed_.count(now, Refusal::kMalformed);
   const auto verdict = gate_.admit(now, link, view_of(plan));
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return feed_.count(now, *refusal);
@@ -197,6 +201,13 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   follow_speed_limit(now, report);
   if (report.started) relay_cause_.let_change();
   log_hindrance(now);
+  if (const std::optional<log::Lapse> lapse =
+          waits_.on_report(now, report, now - camera_seen_at_, candidate_.has_value(),
+                           feed_.in_flight_for(now) > 0s)) {
+    Record& record = feed_.note(now, Record::kLapse);
+    record.set_tick(report.tick);
+    *record.mutable_lapse() = *lapse;
+  }
   const bool settled = settle_candidate(now, report);
   if (report.notable || logged_ == Logged::kAtRestOrSilent) log_report(now, report);
   // Only the next report says whether this tick's command left in time.
@@ -452,7 +463,7 @@ void Pilot::log_hindrance(Instant now) {
     return;
   logged_others_ = others;
   logged_restraints_ = whose;
-  feed_.note_hindrance(now, reason, camera_seen_at_, whose, others);
+  feed_.note_hindrance(now, reason, camera_seen_at_, whose, others, waits_.camera_lag());
 }
 
 log::Reasons Pilot::stops() const {

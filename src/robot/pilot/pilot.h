@@ -17,6 +17,7 @@
 #include "robot/pilot/relay_cause.h"
 #include "robot/pilot/speed_ceiling.h"
 #include "robot/pilot/timed_stop.h"
+#include "robot/pilot/waits.h"
 #include "robot/tally/tally.h"
 #include "wire/messages.pb.h"
 
@@ -207,6 +208,7 @@ class Pilot {
   CommandForecast forecast_;
   Commitment commitment_;
   BaseContact base_contact_;
+  Waits waits_{settings_.limits.accept_within};
   Tally tally_;
   std::string relay_;
   std::string instruction_text_;

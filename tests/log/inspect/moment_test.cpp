@@ -226,6 +226,46 @@ TEST_F(At, BlamesNothingThatBeganAfterTheLeaseHadEnded) {
   EXPECT_THAT(answer(8s), HasSubstr("ran out before another plan came\n"));
 }
 
+TEST_F(At, NamesWhatTheRobotWaitedForAsALeaseRanOut) {
+  io::MemoryDisk card;
+  rig::Drive robot(card, {.expire_after = 500ms});
+  robot.plan_every = 10;
+  const auto lapse_by = [&](const std::function<void()>& fault) {
+    robot.plan_takes = 5;
+    robot.run(10s - robot.tick() % 10 * kTickPeriod + 160ms);
+    EXPECT_EQ(robot.motors.back().source, guard::Source::kPlan);
+    for (fault(); robot.motors.back().source == guard::Source::kPlan;) robot.run(20ms);
+    const WallTime asked = kAfternoon + robot.motors.back().tick * kTickPeriod;
+    robot.camera_works = true;
+    robot.disk_stalled = false;
+    robot.plan_takes = 5;
+    robot.run(5s);
+    return explain(find_moments(card, index_boots(card).value(), asked).value().at(0));
+  };
+  EXPECT_THAT(lapse_by([&] { robot.camera_works = false; }),
+              AllOf(HasSubstr("came: the camera gave no fresh frame"), Not(HasSubstr("answer"))));
+  EXPECT_THAT(lapse_by([&] { robot.disk_stalled = true; }),
+              AllOf(HasSubstr("ms for the log's disk"), Not(HasSubstr("answer"))));
+  EXPECT_THAT(lapse_by([&] { robot.plan_takes = 20; }),
+              HasSubstr("came: a frame that was sent 300 ms before had no answer yet\n"));
+}
+
+TEST_F(At, NamesALateCameraOfWhoseFramesNoPlanComes) {
+  drive.run(4s);
+  ASSERT_EQ(drive.motors.back().source, guard::Source::kPlan);
+  drive.camera_works = false;
+  for (int frames = 0; frames < 100; ++frames) {
+    const Instant now = rig::DriveOptions().origin + drive.tick() * kTickPeriod;
+    drive.pilot().note_frame(now, static_cast<FrameNumber>(drive.tick()), now - 410ms);
+    if (frames == 30) drive.pilot().set_relay_hindrance(Hindrance::NO_PLANS);
+    drive.run(100ms);
+  }
+  drive.shut_down();
+  EXPECT_THAT(answer(12s),
+              AllOf(testing::ContainsRegex("came: [^\n]*frames reach the robot 410 ms old"),
+                    Not(HasSubstr("no cause"))));
+}
+
 TEST(Lease, IsNotEndedByARelayOrCameraThatFailedOnlyAfterIt) {
   Schedule schedule;
   schedule.set_leased_ticks(50);
