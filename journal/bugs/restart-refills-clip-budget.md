@@ -14,6 +14,6 @@ either way, counts as time that has passed.
 Counting no time for a step would deny clips to a board with no clock, so time spent running counts too, and is saved each ten minutes until the savings are whole.
 A debt and the last mark also outlast a restart now: before, each restart gave a mark one clip.
 
-A board whose first clip came before its clock was ever set gets one refill. A clock that was once far ahead earns only running time afterwards.
+The first setting of a board's clock earns nothing. A clock that was once far ahead earns only running time afterwards.
 
-**Test.** `test_a_restart_does_not_refill_the_budget_for_clips`, `Clips.ABoardWithNoClockEarnsItsBudgetOnlyByRunning`.
+**Test.** `test_a_restart_does_not_refill_the_budget_for_clips`, `Clips.ABoardWithNoClockEarnsItsBudgetOnlyByRunning`, `Clips.TheFirstSettingOfABoardsClockEarnsNothing`.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "log/block.h"
+#include "log/read/outline.h"
 #include "retention/clip_budget.pb.h"
 
 namespace leash::retention {
@@ -39,7 +40,8 @@ ClipBudget::ClipBudget(io::Disk& disk, double bytes_a_day, Instant now, WallTime
   bytes_ = saved_bytes_ = static_cast<double>(saved->bytes());
   last_was_mark_ = saved->last_was_mark();
   credited_until_ = WallTime(std::chrono::seconds(saved->credited_until_unix_s()));
-  credit(std::max<Duration>(wall - credited_until_, 0s));
+  // The years since a clock that was never set did not pass.
+  if (log::set_time(0, credited_until_)) credit(std::max<Duration>(wall - credited_until_, 0s));
 }
 
 Result<> ClipBudget::admit(Instant now, bool is_mark) {

@@ -140,6 +140,18 @@ TEST_F(Clips, ABoardWithNoClockEarnsItsBudgetOnlyByRunning) {
   EXPECT_TRUE(halt());
 }
 
+TEST_F(Clips, TheFirstSettingOfABoardsClockEarnsNothing) {
+  settings_.bytes_a_day = 50e6;
+  const Duration set = std::exchange(clock_ahead_, -now_.time_since_epoch());
+  boot();
+  film(20s, 24'000);
+  ASSERT_TRUE(mark());
+  film(20s, 24'000);
+  clock_ahead_ = set;
+  boot();
+  EXPECT_FALSE(mark());
+}
+
 TEST_F(Clips, TheBudgetGrowsWhileARobotWithAClockIsOff) {
   settings_.bytes_a_day = 50e6;
   boot();
