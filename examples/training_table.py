@@ -13,6 +13,7 @@ import json
 import subprocess
 import sys
 from collections import defaultdict
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -37,10 +38,10 @@ def read_commands(path: Path) -> Commands:
 def read_episodes(path: Path) -> list[list[dict[str, Any]]]:
     episodes = defaultdict(list)
     with path.open(encoding="utf-8") as lines:
-        for frame in sorted(map(json.loads, lines), key=lambda frame: frame["robot"]):
+        for frame in sorted(map(json.loads, lines), key=itemgetter("robot")):
             if frame["instruction"] and frame["tick"] is not None:
                 episodes[frame["boot"], frame["instruction_id"]].append(frame)
-    return [sorted(frames, key=lambda frame: frame["frame"]) for frames in episodes.values()]
+    return [sorted(frames, key=itemgetter("frame")) for frames in episodes.values()]
 
 
 def make_rows(frames: Path, commands: Commands, steps: int,

@@ -348,6 +348,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A pruned first boot of 0.3.0 was taken to follow a new disk's boot](old-boot-adopted-by-new-disk.md) | fixed |
 | [A region's archive never left its first port](region-archive-keeps-stale-port.md) | fixed |
 | [A remade log folder lost the speed limit and the overrun fault](restraints-lost-with-log-folder.md) | fixed |
+| [A replay left out the frames that ended tasks](replay-skips-frames-that-said-done.md) | fixed |
 | [A restart can refill the budget for clips](restart-refills-clip-budget.md) | fixed |
 | [A restored backup made retention delete the newest records](restore-deletes-newest.md) | fixed |
 | [A restored or swapped disk made a sound archive read as damaged and out of order](restore-false-damage.md) | fixed |
@@ -412,6 +413,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The image ring took the last room of a nearly full disk](ring-fills-last-room.md) | fixed |
 | [The log blamed the servers for a slow disk](slow-disk-blamed-in-log.md) | fixed |
 | [The manual gave a hundredth of what a card is sent](card-wear-understated.md) | fixed |
+| [Training rows had the commands of another moment, or of another task](training-actions-from-another-time.md) | fixed |
 | [Two clock steps in one segment hid the drive between them](clock-steps-hide-drive.md) | fixed |
 | [With no battery clock, a reboot struck real commands from the log](no-rtc-drops-candidates.md) | fixed |
 | [With no battery clock, disks read out of order](unset-clock-misorders-disks.md) | fixed |
@@ -420,7 +422,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`log at` blamed a relay that failed only after the stop](later-fault-blamed-for-stop.md) | fixed |
 | [`log at` blamed a stop on a fault that began just after it](later-fault-blamed.md) | fixed |
 | [`log at` blamed stops on what came later](eased-stop-wrong-cause.md) | fixed |
+| [`log at` blamed the answer for a gap in the camera, or a slow card](camera-gap-blamed-on-answer.md) | fixed |
 | [`log at` called a halt by the odometry check a local stop](base-fault-called-local-stop.md) | fixed |
+| [`log at` credited a command to the next task](at-credits-wrong-instruction.md) | fixed |
+| [`log at` named only the relay for a late camera](late-camera-blamed-on-relay.md) | fixed |
 | [`log at` said "no record" of a tick that may have been braking](candidates-outlast-the-index.md) | fixed |
 | [`log follow` went silent when the folder started again from 1](follow-goes-silent.md) | fixed |
 | [`verify` called a sound copy of a driving robot's log damaged](copy-of-driving-robot-damaged.md) | replaced by [log-verdicts.md](../log-verdicts.md) |

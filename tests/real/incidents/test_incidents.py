@@ -228,7 +228,7 @@ def test_the_example_makes_a_table_for_training(site, archive):
 def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site):
     def policy(inputs):
         time.sleep(0.05)
-        return {"actions": steady(0.4, turn[inputs["prompt"][0].decode()])}
+        return {"actions": steady(0.4, turn.get(inputs["prompt"][0].decode(), 0))}
 
     turn = {"left": 0.5, "right": -0.5}
     run("gcc", "-shared", "-fPIC", ROOT / "tests/real/rig/stepped_clock.c", "-o", "stepped.so",
