@@ -116,7 +116,7 @@ TEST_F(Folders, OneThatLostAllItsSegmentsIsALossAndCostsTheOthersNothing) {
   fs::create_directory("listed");
   std::ofstream("listed/manifest.txt") << "0000000000000003 1 1\n";
   for (const std::string both : {" archive marked", " archive listed"}) {
-    for (const char* verb : {"audit", "log verify", "log clips", "log export --csv all.csv"})
+    for (const char* verb : {"audit --json", "log verify", "log clips", "log export --csv all.csv"})
       EXPECT_THAT(run(verb + both), says("none of its segments", 1)) << verb;
     EXPECT_THAT(run("log clips" + both), HasSubstr("bumper"));
     EXPECT_THAT(test::text_of("all.csv"), HasSubstr(",plan,"));
@@ -154,7 +154,7 @@ TEST_F(Folders, WhatWasPrunedSinceACopyIsNotKnownAndWhatAFolderLacksIsLost) {
   put_clip("own", 1, closed(frames(1s, 2s)));  // It outlasts its boot's segments.
   for (const int pruned : {1, 2, 3}) {
     lose("own", pruned, 1);
-    EXPECT_THAT(run("audit copy own"), says("may lack", 0));
+    EXPECT_THAT(run("audit --json copy own"), says("may lack", 0));
     EXPECT_THAT(run("log export copy own --csv all.csv"), says("no folder has what came", 3));
     EXPECT_EQ(count(test::text_of("all.csv"), "T14:05:00"), 0);
     EXPECT_THAT(run("log export copy own --csv all.csv" + window(1min, 2min)),
@@ -162,12 +162,12 @@ TEST_F(Folders, WhatWasPrunedSinceACopyIsNotKnownAndWhatAFolderLacksIsLost) {
     EXPECT_EQ(run("log export copy own --csv all.csv" + window(1s, 3s)), "exit 0");
   }
   std::ofstream("copy/manifest.txt") << "0000000000000001 1 3\n";
-  EXPECT_THAT(run("audit copy own"), says("2 to 3", 1));
+  EXPECT_THAT(run("audit --json copy own"), says("2 to 3", 1));
   fs::remove("copy/manifest.txt");
   ASSERT_THAT(run("log copy own a-later-copy"), says("", 0));
   drive("own", 5, 5h);
   lose("own", 7, 5);
-  EXPECT_THAT(run("audit a-later-copy own"), says("7 to 7 are missing", 1));
+  EXPECT_THAT(run("audit --json a-later-copy own"), says("7 to 7 are missing", 1));
 }
 
 TEST_F(Folders, FilesThatThisUserMayNotReadAreNoDamage) {
