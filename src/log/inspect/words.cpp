@@ -98,8 +98,8 @@ std::string describe_hindrance(const Hindrance& hindrance) {
     return fmt::format("{} ({})", words, printable(hindrance.restraints()));
   }
   if (hindrance.camera_lag_ms() > 0) {
-    if (hindrance.reason() == Hindrance::NO_PLANS) words = "no plan comes of them";
-    words = describe_camera_lag(hindrance.camera_lag_ms()) + ", and " + words;
+    if (hindrance.reason() == Hindrance::NO_PLANS) words = "no plans come";
+    words += ", while " + describe_camera_lag(hindrance.camera_lag_ms());
   }
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
   return fmt::format("{}, given that its own disk takes {} ms to log each plan", words,
