@@ -2,6 +2,7 @@
 import csv
 import json
 import re
+import shutil
 import struct
 import sys
 import time
@@ -49,6 +50,8 @@ def archive(site):
 
 @pytest.fixture(scope="module")
 def rosbags():
+    if not shutil.which("micromamba"):
+        pytest.skip("this needs micromamba on the PATH")
     run(ROOT / "tools/conda-env", ROOT / "build-checks/rosbags", "rosbags=0.11.0")
     return ROOT / "build-checks/rosbags/bin"
 
