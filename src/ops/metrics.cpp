@@ -354,7 +354,7 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
               {{"model_version", as_text(view.model_version)}});
   metrics.add("server_slots", "Calls that its model runs at once.", view.slots);
   for (std::size_t i = 0; i < view.call_times.size(); ++i) {
-    const std::size_t rows = i == 0 ? 1 : i + 1 + view.known_rows;
+    const std::size_t rows = i == 0 ? 1 : (i + 1) * view.copies + view.known_rows;
     metrics.add("server_call_seconds", "The median time of a call with so many frames. 0: unknown.",
                 to_seconds(view.call_times[i]), {{"frames", std::to_string(rows)}});
   }

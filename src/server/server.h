@@ -42,6 +42,7 @@ struct View {
   int slots = 0;         // That the model has been found to run at once.
   std::vector<Duration>
       call_times;      // The median for 1, 2, ... rows, up to the most. Zero: unknown.
+  int copies = 1;      // Of each frame, in a call of several rows.
   int known_rows = 0;  // That it adds to each call of several rows.
   int busy_slots = 0;
   int relays = 0;

@@ -63,8 +63,6 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
   constexpr std::size_t kSamples = 20;
   const auto most = static_cast<int>(config.max_batch);
   if (most == 1) return "";
-  // A model that mixes up one batch in five passes so many less than once in a thousand checks.
-  constexpr int kLeastBatches = 32;
   server::BatchProof proof(1);
   for (std::size_t sample = 1; sample <= kSamples; ++sample) {
     const wire::Observation frame = sample_observation(config, sample);
@@ -74,13 +72,11 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
   bool shows_order = true;
   std::string complaint;
   // A random model may need a few tries to show how random it is.
-  for (int tries = 4, batches = 0;
-       proof.size() < most || proof.is_suspended() || (shows_order && batches < kLeastBatches);) {
+  for (int tries = 4; proof.size() < most || proof.is_on_probation();) {
     std::vector<wire::Observation> frames;
     for (const server::ModelRow& row : proof.next_trial(std::min(proof.size() + 1, most))) {
       frames.push_back(row.observation);
     }
-    if (frames.size() > 1) ++batches;
     if (frames.empty() && !shows_order) {
       return "batch    untested, since the model fails made-up frames\n";
     }

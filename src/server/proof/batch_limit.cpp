@@ -21,6 +21,10 @@ constexpr double kLittleGain = 0.85;
 // Nor if even a small batch takes so long, and leaves its plans little time to drive.
 constexpr Duration kSlowBatch = kLongestBudget * 7 / 10;
 constexpr int kUselessShare = 400;  // In place of kUnwantedShare, in either case.
+constexpr int kRowsWithAMiddle = 4;
+// Trials take half of a slot to end probation only if as many single calls would last less than
+// this.
+constexpr Duration kBriefProbation = 3500ms;
 constexpr Duration kLongestUsefulCall = kLongestBudget * 9 / 10;
 
 bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLongestUsefulCall; }
@@ -31,8 +35,8 @@ bool is_in_time(const Curve& curve, int size) { return curve.median(size) < kLon
 int BatchLimit::rows() const {
   const int proved = proof_.size();
   if (proof_.rows() == 1 || proved == most_ || proved + 1 == back_off_.size()) return proof_.rows();
-  return std::max(
-      2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - proof_.known_rows());
+  return std::max(2,
+                  proof_.rows_in(static_cast<int>(std::bit_floor(static_cast<unsigned>(proved)))));
 }
 
 void BatchLimit::doubt(int rows) {
@@ -62,10 +66,27 @@ bool BatchLimit::promises_little(const Curve& curve) const {
          (proof_.size() < kRowsToShowTheGain && curve.median(next_size()) >= kSlowBatch);
 }
 
+// Relays may find batches that hold each frame twice too dear, so trials of this size count toward
+// probation too. Zero: none is needed.
+int BatchLimit::size_to_repeat() const {
+  return proof_.size() > 1 && proof_.is_on_probation() ? std::min(proof_.size(), kRowsWithAMiddle)
+                                                       : 0;
+}
+
+// Trials could soon end probation, and that is worth half of a slot.
+bool BatchLimit::hurries(const Curve& curve) const {
+  return proof_.checks_left() * curve.median(1) < kBriefProbation && !promises_little(curve);
+}
+
 bool BatchLimit::rehearses(const Curve& curve) const {
+  const bool repeats = size_to_repeat() > 0 && back_off_.size() == 0 && !promises_little(curve);
+  return !has_joined_ && (rehearses_next_size(curve) || repeats);
+}
+
+bool BatchLimit::rehearses_next_size(const Curve& curve) const {
   const bool has_failed = back_off_.size() > 0 && !back_off_.allows(Instant::min(), next_size());
-  return !has_joined_ && !has_failed && !gains_little(curve) && proof_.size() < most_ &&
-         is_in_time(curve, std::max(next_size(), kLeastBatch));
+  return !has_failed && !gains_little(curve) && proof_.size() < most_ &&
+         is_in_time(curve, next_size());
 }
 
 void BatchLimit::take_made_up(const ModelRow& row, const RowOutput& output) {
@@ -75,9 +96,10 @@ void BatchLimit::take_made_up(const ModelRow& row, const RowOutput& output) {
 }
 
 // With a frame for each place, one trial proves a size.
-std::vector<ModelRow> BatchLimit::next_rehearsal() {
-  if (made_up_ < std::min(next_size(), kMostExamples)) return {};
-  std::vector trial = proof_.next_trial(on_trial_ = next_size());
+std::vector<ModelRow> BatchLimit::next_rehearsal(const Curve& curve) {
+  on_trial_ = rehearses_next_size(curve) ? next_size() : size_to_repeat();
+  if (made_up_ < std::min(on_trial_, kMostExamples)) return {};
+  std::vector trial = proof_.next_trial(on_trial_);
   if (!trial.empty() || made_up_ < kMostExamples) return trial;
   // These frames show no order, but each size can still be compiled and timed.
   proof_.waive_order();
@@ -137,17 +159,21 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   } else if (is_wanted && back_off_.allows(now, next_size()) && proved < most_ &&
              is_in_time(curve, proved)) {
     on_trial_ = next_size();
+  } else if (size_to_repeat() > 0 && (is_idle_ || now >= next_unwanted_ || hurries(curve))) {
+    on_trial_ = size_to_repeat();
   } else {
     return {};
   }
   std::vector trial = proof_.next_trial(on_trial_);
-  if (!trial.empty()) next_trial_ = kNever;
+  if (trial.empty()) return {};
+  next_trial_ = kNever;
+  is_idle_ = true;
   return trial;
 }
 
 // Real calls get as much of the slot as trials do.
 void BatchLimit::drop_trial(Instant now, Duration took) {
-  next_trial_ = now + std::min(took, kLongestBudget);
+  next_trial_ = now + std::min(took, kTrialBudget);
 }
 
 bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outputs,
@@ -179,9 +205,10 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
         "restarted");
   }
   const Duration spent = std::min(took, kLongestBudget);
-  if (size > before && promises_little(curve)) {
+  const bool is_optional = size > before || (size > 1 && proof_.is_on_probation());
+  if (is_optional && promises_little(curve)) {
     next_unwanted_ = now + kUselessShare * spent;
-  } else if (size > before && proved != false) {
+  } else if (is_optional && proved != false) {
     next_unwanted_ = now + kUnwantedShare * spent;
   }
   if (proved == false) return true;

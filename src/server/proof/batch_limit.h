@@ -26,7 +26,10 @@ class BatchLimit {
   [[nodiscard]] const BatchProof& proof() const { return proof_; }
   // The most real rows to offer relays.
   [[nodiscard]] int rows() const;
-  void on_real_call(int rows) { largest_call_ = std::max(largest_call_, rows); }
+  void on_real_call(int rows) {
+    largest_call_ = std::max(largest_call_, rows);
+    is_idle_ = false;
+  }
   // A real batch of so many rows failed. Frames that are known to be good will show whether it
   // must.
   void doubt(int rows);
@@ -34,11 +37,11 @@ class BatchLimit {
   void on_return();
 
   // Until its server joins the pool, a load is tried on made-up frames, without a pause. This is
-  // true while a size is left that is worth it, and none has failed.
+  // true while a trial is left that is worth it, and none has failed.
   [[nodiscard]] bool rehearses(const Curve& curve) const;
   void take_made_up(const ModelRow& row, const RowOutput& output);
   // As next_trial(). None: it needs another made-up frame.
-  std::vector<ModelRow> next_rehearsal();
+  std::vector<ModelRow> next_rehearsal(const Curve& curve);
   void join();
 
   // Takes the outcome of a real call, and the outputs of its `known` rows from it.
@@ -58,10 +61,14 @@ class BatchLimit {
   [[nodiscard]] int next_size() const;
   [[nodiscard]] bool gains_little(const Curve& curve) const;
   [[nodiscard]] bool promises_little(const Curve& curve) const;
+  [[nodiscard]] int size_to_repeat() const;
+  [[nodiscard]] bool hurries(const Curve& curve) const;
+  [[nodiscard]] bool rehearses_next_size(const Curve& curve) const;
   void tell(std::string_view where, int size, const std::string& why);
 
   int most_;
   bool has_joined_ = false;
+  bool is_idle_ = false;  // No real call has come since the last trial began.
   int made_up_ = 0;
   Random random_;
   Warn warn_;

@@ -1,6 +1,7 @@
 #include "server/proof/batch_proof.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <tuple>
 
@@ -125,8 +126,9 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       return row_got(row, all.size(), *wrong);
     }
   }
+  if (is_on_probation() && !twins_agree(rows, known, got)) return false;
   doubt_credit_ = std::min(doubt_credit_ + 1, kMostDoubts * kBatchesPerDoubt);
-  if (has_suspects() || doubt_credit_ >= kBatchesPerDoubt) {
+  if (!is_on_probation() && (has_suspects() || doubt_credit_ >= kBatchesPerDoubt)) {
     if (const std::vector moved = sentinel_.traded(rows, got); !moved.empty()) {
       if (has_suspects()) return false;
       doubt_credit_ -= kBatchesPerDoubt;
@@ -151,7 +153,25 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty() && !has_suspects()) {
     sample(rows, known, row, got);
   }
-  return sentinel_.passes(known, all);
+  if (!sentinel_.passes(known, all)) return false;
+  if (is_on_probation()) ++passed_;
+  return true;
+}
+
+// If two rows of one frame got different answers, the frame goes alone next.
+bool BatchProof::twins_agree(std::span<const ModelRow> rows, const Known& known,
+                             std::span<const Answer> got) {
+  std::map<const wire::Observation*, std::size_t> firsts;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const std::size_t twin = firsts.emplace(&rows[row].observation, row).first->second;
+    if (got[row].plan.empty() != got[twin].plan.empty()) return false;
+    if (got[row].plan.empty() || !likeness_.judge(got[row], got[twin])) continue;
+    sample(rows, known, random_.chance(0.5) ? row : twin, got);
+    passed_ = 0;
+    suspects_ = {std::string(rows[row].robot)};
+    return false;
+  }
+  return 2 * firsts.size() == rows.size();
 }
 
 void BatchProof::sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
@@ -169,6 +189,7 @@ void BatchProof::catch_out(Batch batch, const Wrong& wrong) {
   flaw_ = Flaw{.batch = std::move(batch),
                .is_mixed = wrong.is_anothers,
                .checks = wrong.is_anothers ? kChecksOfAVerdict : kChecksOfADoubt};
+  if (wrong.is_anothers) passed_ = 0;
   round_.reset();
   purpose_ = Purpose::kNone;
 }
@@ -357,6 +378,7 @@ Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
     round_.reset();
     return fail("the answers are too alike or too random to show the order of {} rows", got.size());
   }
+  if (is_on_probation()) ++passed_;
   const bool retries = flaw_ && got.size() <= flaw_->batch.rows.size();
   const int least_trials = size_ == 1 || retries ? kLeastPasses : 1;
   if (!round.is_complete() || round.trials() < least_trials) return false;

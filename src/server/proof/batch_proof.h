@@ -36,13 +36,22 @@ class BatchProof {
   [[nodiscard]] bool is_suspended() const { return size_ > 1 && (is_stale_ || is_open()); }
   void suspend() { is_stale_ = true; }
   [[nodiscard]] bool may_drive() const { return size_ >= kLeastBatch && !is_suspended(); }
+  // Too few batches have had every row checked. Meanwhile a real batch must hold each frame twice.
+  [[nodiscard]] bool is_on_probation() const { return needs_order_ && passed_ < kLeastChecks; }
+  [[nodiscard]] int checks_left() const { return kLeastChecks - passed_; }
   // The frames so far were made up. The largest size must pass with real ones before any drives.
   void forget_frames();
   // The load has mixed up rows. Nothing undoes that.
   [[nodiscard]] bool is_refuted() const { return flaw_ && flaw_->is_mixed && flaw_->checks == 0; }
   // The most real rows that a call should hold now.
   [[nodiscard]] int rows() const {
-    return may_drive() && !tasks_.has_many_strangers() ? std::max(1, size_ - known_rows()) : 1;
+    return may_drive() && !tasks_.has_many_strangers() ? rows_in(size_) : 1;
+  }
+  [[nodiscard]] int rows_in(int size) const {
+    return std::max(1, (size - known_rows()) / copies());
+  }
+  [[nodiscard]] int size_of(int rows) const {
+    return rows > 1 ? rows * copies() + known_rows() : 1;
   }
   [[nodiscard]] int known_rows() const { return sentinel_.rows(); }
   [[nodiscard]] Sentinel& sentinel() { return sentinel_; }
@@ -85,6 +94,8 @@ class BatchProof {
   // Plans also trade by chance, and each doubt costs a batch and a trial.
   static constexpr int kBatchesPerDoubt = 128;
   static constexpr int kMostDoubts = 4;
+  // A model that mixes up one batch in five passes so many less than once in a thousand loads.
+  static constexpr int kLeastChecks = 32;
 
   enum class Purpose : std::uint8_t { kNone, kRepeat, kProbe, kSample, kWronged, kReplay, kRound };
 
@@ -104,6 +115,7 @@ class BatchProof {
     int passes = 0;
   };
 
+  [[nodiscard]] int copies() const { return is_on_probation() ? 2 : 1; }
   [[nodiscard]] bool has_suspects() const { return !suspects_.empty(); }
   [[nodiscard]] bool is_open() const { return flaw_ && !flaw_->is_confirmed; }
   [[nodiscard]] bool wants_repeat() const;
@@ -113,6 +125,7 @@ class BatchProof {
   void catch_out(Batch batch, const Wrong& wrong);
   void sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
               std::span<const Answer> got);
+  bool twins_agree(std::span<const ModelRow> rows, const Known& known, std::span<const Answer> got);
 
   std::pair<Purpose, ExampleRows> choose_trial(int size);
   ExampleRows next_of_round(int size);
@@ -134,6 +147,7 @@ class BatchProof {
 
   int size_ = 1;
   bool is_stale_ = false;
+  int passed_ = 0;  // Batches whose rows were all checked, since the last sign of a mix-up.
   Traits shown_;
   TaskProbe tasks_;
   Answer usual_;  // It passed the last round, and so has the named values that have never varied.
