@@ -394,7 +394,7 @@ TEST(Batches, OfAModelThatMixesRowsNowAndThenAreSoonGivenUp) {
 }
 
 // No known row shows this race, and the plans jump about.
-TEST(Batches, OfAModelThatTradesTwoRowsNowAndThenAreGivenUpForGood) {
+TEST(Batches, OfAModelThatTradesTwoRowsNowAndThenNeverDriveWrongOrComeBack) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(4 + seed % 5, seed);
     int batches = 0;
@@ -404,13 +404,26 @@ TEST(Batches, OfAModelThatTradesTwoRowsNowAndThenAreGivenUpForGood) {
     };
     yard.restart_as("racing");
     yard.work_for(1min);
-    batches = yard.wrong = 0;
+    batches = 0;
     yard.restart_as("racing");  // Only its connection was lost.
     yard.work_for(2min);
     EXPECT_EQ(batches, 0) << seed;
     EXPECT_EQ(yard.wrong, 0) << seed;
     EXPECT_GT(yard.answered, 2000) << seed;
     EXPECT_THAT(yard.warnings, Contains(HasSubstr("has mixed up a batch's rows"))) << seed;
+  }
+}
+
+TEST(Batches, HoldEachFrameTwiceAtFirstAndSoShowAFlawThatNoTrialMeets) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(16, seed);
+    yard.flaw = [](const ModelCall& call, ModelOutputs& outputs) {
+      if (!call.trial && outputs.size() > 2) std::swap(outputs[0], outputs[1]);
+    };
+    yard.work_for(1min);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_EQ(yard.rows(), 1) << seed;
+    EXPECT_GT(yard.answered, 700) << seed;
   }
 }
 
