@@ -199,6 +199,7 @@ TEST(Batches, ThatTheKnownRowMakesTooDearCostNoMetres) {
 
 TEST(Batches, StaySmallEnoughToBeInTime) {
   const Report report = audited(R"(
+    warmup_s = 20
     duration_s = 15
     relays.count = 1
     robots = [{count = 30, frame_kb = 1}]

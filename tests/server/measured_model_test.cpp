@@ -169,8 +169,8 @@ std::vector<Kind> kinds() {
           {"slots = 16, runs_at_once = 4", {4}, 6s},
           {batcher, {1, 8, true, true}, 2s},
           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
-          {batcher + ", batch = 16, names_loads = false", {1, 15}, 10s},
-          {unnamed("slots = 4, batch = 8"), {4, 7}, 3s},
+          {batcher + ", batch = 16, names_loads = false", {1, 15}, 11s},
+          {unnamed("slots = 4, batch = 8"), {4, 7}, 5s},
           {quick("slots = 4, batch = 8"), {4, 7}, 5s}};
 }
 

@@ -418,7 +418,7 @@ class BatchTest : public testing::Test {
     board_.run_for(1s);
     // Its first frames become the examples with which it proves each size.
     for (int frame = 1; frame <= 4; ++frame, board_.run_for(700ms)) relay_.ask(frame);
-    board_.run_for(2s);
+    EXPECT_TRUE(board_.run_until([&] { return relay_.offer.call_us_size() == 4; }, 15s));
     relay_.answers.clear();
     host_.frames.clear();
   }
