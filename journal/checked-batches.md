@@ -13,6 +13,7 @@ Robots drove on each other's plans in four ways: [between known rows](bugs/unwat
 - Every batch has a known row, with no switch.
 - One mix-up condemns the load, if that frame then repeats its answer 16 times alone. `--check` runs 32 batches, and gives the same verdict.
 - Tasks share a batch only once the answers to one frame have followed two real instructions.
+- A load's first 32 batches are checked in every row, and so are 32 after any sign of a mix-up. A real one holds each frame twice. Trials count too.
 - A trial of every place falls due after each 64 batches.
 
 ## Options
@@ -28,6 +29,7 @@ The rows were measured on an earlier draft.
 | likewise, but real batches that hold each frame twice count toward the first 32 | 11.6 | |
 | each frame twice in every batch, as a model whose rows cost twice as much | | 6.5 |
 
+The fourth was chosen. Without its 32 batches, a model that swaps two rows in one batch of five drove a robot wrong on 3 seeds of 20, and with them on none.
 The last would show any one swap, but halves the metres, and a model could still cross both copies. `max_batch = 1` leaves no doubt at all.
 
 ## Costs
@@ -59,5 +61,8 @@ These limits were tuned on those fleets, so others may lose more at their start.
 
 ## What failed
 
-[A patch](paths/checked-batches.patch) for 0a8911c8 also checks a load's first 32 batches in every row, but slows a restarted pool. Without it, a model that swaps
-two rows in one batch of five drives a robot wrong on 3 seeds of 20, before it is caught.
+- **Making up the 32 checks in half of a slot, for any model.** Eleven of the search's 30 `batching` fleets lost 5 to 57% against single calls, mostly for batches that no relay wanted.
+- **A tenth of a slot, for slow models whose batches promise much.** A 170 ms and a 197 ms model still lost 10 to 14% of their first minute.
+- **Leaving all 32 to real batches.** Relays found a 100 ms model's doubled batches too dear, and it kept to single calls.
+- **Resting half a second at most after a trial.** A restarted pool whose sizes each compile for a second spent two thirds of its time on trials. Early batches had hidden that.
+  Over eight seeds its robots had plans for 44 to 55% of the time, against 60 to 64% before. With a rest as long as the trial, they have 60 to 67%.

@@ -10,9 +10,9 @@ robots of 8 turned on others' plans for 729 ticks. `--check` saw such batches, a
 **Cause.** Two good replays acquitted a model. Only the same batch failing twice condemned it.
 
 **Fix.** One mix-up condemns the load, if that frame then gets its own answer 16 times alone.
-Neither a lost connection nor an error undoes that.
-`--check` runs 32 batches, gives the same verdict, and prints any failure that it excused. [Checked
+Neither a lost connection nor an error undoes that. A load must also pass 32 fully checked batches.
+`--check` runs those too, and prints any failure that it excused. [Checked
 batches](../checked-batches.md) has the cost.
 
-**Test.** `Batches.OfAModelThatTradesTwoRowsNowAndThenAreGivenUpForGood`,
+**Test.** `Batches.OfAModelThatTradesTwoRowsNowAndThenNeverDriveWrongOrComeBack`,
 `Batches.TheCheckForgivesNoMixUp`.
