@@ -32,7 +32,7 @@ The rows were measured on an earlier draft.
 The fourth was chosen. Without its 32 batches, a model that swaps two rows in one batch of five drove a robot wrong on 3 seeds of 20, and with them on none.
 The last would show any one swap, but halves the metres, and a model could still cross both copies. `max_batch = 1` leaves no doubt at all.
 
-## Costs
+## Costs of the known row
 
 | | before | after |
 | --- | --- | --- |
@@ -44,6 +44,23 @@ Site 111 is that worst, and sites 69 and 78 have 0.765. All three have a 150 ms 
 rows gained there, and the known row takes that gain. With `max_batch = 1` they drive 4,392, 1,583 and 8,952 m, against 4,206, 1,583 and 8,794. So allowing batches costs them up to 4%.
 
 A model that seldom picks another plan at random can lose its batches for good. A seed for each row mends that.
+
+## Costs of the first 32 batches
+
+These fall on a server that joins, or whose model reloads, while robots are waiting.
+
+| | before | after |
+| --- | --- | --- |
+| until a 72 ms model on four slots offers all its rows | under 3 s | 4.8 s |
+| a 100 ms model on two servers, from 10 to 25 s, where single calls drive 88 m | 137 m | 100 m |
+| the same, from 20 to 35 s | 146 m | 143 m |
+| `bench/sites.py`, mean metres | 1.027 | 1.015 |
+| its sites 12, 3 and 71 | 0.944, 1.062, 1.012 | 0.603, 0.738, 0.887 |
+| the longest wait at sites 3 and 71 | 4.7 s, 6.8 s | 8.5 s, 13.8 s |
+
+Those three sites have a 150 ms model whose doubled batches gain nothing, and whose trials get little of a slot. Giving those trials half of a slot won back
+much of the metres, but the waits grew further, and the search's `batching` seed 4 fell to 63% of single calls.
+It is untried to have relays ask for doubled batches that are nearly as good as single calls.
 
 ## Batches that are not worth their trials
 
