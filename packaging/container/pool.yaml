@@ -41,8 +41,9 @@ spec:
           resources:
             limits: {nvidia.com/gpu: 1}
           # This paces a rollout, and depends on nothing outside the pod.
+          # Only a command can reach a model that listens on loopback.
           readinessProbe:
-            tcpSocket: {port: 8000}
+            exec: {command: [bash, -c, "exec 3<>/dev/tcp/127.0.0.1/8000"]}
           # The model must outlive the calls that the server finishes as it drains.
           lifecycle:
             preStop:

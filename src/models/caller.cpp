@@ -91,7 +91,7 @@ Result<Tensors> Caller::sample(bool with_id) const {
 }
 
 Result<Reply> Caller::try_out(const Tensors& inputs) {
-  Result<Reply> reply = client_.infer(inputs, config_.warm_up_timeout, {});
+  Result<Reply> reply = client_.infer(inputs, patience_, {});
   const bool is_tied =
       reply && reply->outputs && is_echo(inputs, *reply->outputs, config_.echo.name);
   if (reply && !is_tied && config_.url.protocol == Protocol::kOpenpi) client_.hang_up();
@@ -109,7 +109,8 @@ Result<bool> Caller::echoes_uneven_state(bool with_id) {
   return reply.outputs && is_echo(inputs, *reply.outputs, config_.state.name);
 }
 
-Result<Caller::WarmUp> Caller::warm_up() {
+Result<Caller::WarmUp> Caller::warm_up(Duration patience) {
+  patience_ = std::min(patience, config_.warm_up_timeout);
   constexpr int kTriesWithId = 3;
   const EchoInput& echo = config_.echo;
   const bool offers_id = !echo.name.empty();

@@ -25,7 +25,8 @@ class Caller {
     wire::ModelOutput output;
   };
   // Comes first. It makes one good call, and learns what the model echoes.
-  Result<WarmUp> warm_up();
+  // No call waits longer than `patience`, or than the config allows a warm-up.
+  Result<WarmUp> warm_up(Duration patience = Duration::max());
   // What that call sends.
   [[nodiscard]] Result<Tensors> sample(bool with_id) const;
   // The model has given tensors, of use or not.
@@ -59,6 +60,7 @@ class Caller {
   Echoes::Names echoes_;
   bool was_answered_ = false;
   bool was_busy_ = false;
+  Duration patience_{};
   Duration held_{};
 };
 

@@ -54,6 +54,26 @@ TEST_P(Adapter, AModelThatHangsIsLostThoughItsOtherConnectionsLookWell) {
   EXPECT_EQ(next(), "ready a");
 }
 
+TEST_P(Adapter, AWarmUpThatIsNeverAnsweredKeepsNoMendedModelOut) {
+  config_.timeout = 1s;
+  const auto to_lose = std::make_shared<std::atomic<int>>();
+  serve(lab::session_for(GetParam(), {"a", [=, this](auto& inputs, auto& stop) {
+                                        std::mutex mutex;
+                                        std::unique_lock lock(mutex);
+                                        const bool is_lost = (*to_lose)-- > 0;
+                                        std::condition_variable_any().wait(
+                                            lock, stop, [&] { return !is_lost; });
+                                        return echo_.service("").infer(inputs, stop);
+                                      }}));
+  open();
+  ASSERT_EQ(next(), "ready a");
+  *to_lose = 2;
+  start(10);
+  EXPECT_EQ(next(), "lost");
+  EXPECT_THAT(next(), StartsWith("10 failed: gave up waiting"));
+  EXPECT_EQ(next(20s), "ready a");
+}
+
 TEST_P(Adapter, AFrozenModelStaysOutThoughNoNewConnectionGetsThrough) {
   config_.timeout = 1s;
   const auto is_frozen = std::make_shared<std::atomic<bool>>();

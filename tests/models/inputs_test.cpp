@@ -68,6 +68,14 @@ TEST(Inputs, TellTheBudgetInMillisecondsIfItHasAName) {
   EXPECT_EQ(inputs.back(), float_tensor("left", {1, 1}, std::array{412.5F}));
 }
 
+TEST(Inputs, ABudgetInFloat16IsFinite) {
+  const Config config =
+      parse_config("url = 'ws://m'\nfloats = 'float16'\nbudget.name = 'left'").value();
+  const Tensors inputs =
+      make_inputs(config, sample_observation(config), config.warm_up_timeout).value();
+  EXPECT_EQ(floats_of(**find_tensor(inputs, "left"))->front(), 65504);
+}
+
 TEST(Inputs, AConstantThatFloat16CannotHoldIsRefused) {
   EXPECT_THAT(error_of(parse_config(R"(url = "ws://m"
       constants = [{ name = "c", type = "float16", values = [70000] }])")),

@@ -73,11 +73,22 @@ Result<std::string> compare_inputs(const Config& config, std::string_view modali
   for (const std::string_view modality : {"video", "state", "language"}) {
     const auto keys = find_tensor(declared, nested({modality, "as_json", "modality_keys"}));
     if (!keys) continue;
+    const auto moments = find_tensor(declared, nested({modality, "as_json", "delta_indices"}))
+                             .and_then([](const Tensor* list) { return numbers_of(*list); });
     for (const std::string& key : (*keys)->strings) {
       const std::string name = nested({modality, key});
-      if (std::ranges::count(inputs, name, &Tensor::name) > 0) continue;
-      lacking += fmt::format("the model takes [{:?}, {:?}], which the config does not give\n",
-                             modality, key);
+      const std::string takes = fmt::format("the model takes [{:?}, {:?}]", modality, key);
+      const auto input = std::ranges::find(inputs, name, &Tensor::name);
+      if (input == inputs.end()) {
+        lacking += takes + ", which the config does not give\n";
+      } else if (moments && input->shape.size() > 1 &&
+                 std::cmp_not_equal(input->shape[1], moments->size())) {
+        lacking += fmt::format(
+            "{} at {} moments{}\n", takes, moments->size(),
+            name == config.image.name
+                ? fmt::format(": set model.image.frames = {}", moments->size())
+                : ", but only the main camera has a history: have the policy repeat that input");
+      }
     }
   }
   return lacking;

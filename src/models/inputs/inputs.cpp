@@ -178,6 +178,7 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
   add(config.instruction.name, instruction_tensor, config.instruction);
   made.insert(made.end(), config.constants.begin(), config.constants.end());
   if (!config.budget.name.empty()) {
+    if (config.floats == Type::kFloat16) budget = std::min<Duration>(budget, 65504ms);  // Its most.
     const std::array budget_ms{static_cast<float>(to_seconds(budget) * 1000)};
     made.emplace_back(float_tensor(config.budget.name, {1}, budget_ms));
   }

@@ -76,8 +76,13 @@ void Slot::run(const std::stop_token& stop) {
 
 Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop) {
   // This also shows that a model which was given up on has finished: it waits behind that work.
-  const Result<Caller::WarmUp> warm = caller.warm_up();
+  const auto began = std::chrono::steady_clock::now();
+  const Result<Caller::WarmUp> warm = caller.warm_up(patience_);
+  if (std::chrono::steady_clock::now() - began >= patience_) {
+    patience_ = std::min(2 * patience_, config_.warm_up_timeout);
+  }
   if (!warm) return tl::unexpected(warm.error());
+  patience_ = config_.timeout;
   TRY(client.prepare());
   std::unique_lock lock(mutex_);
   connected_ = true;

@@ -58,6 +58,9 @@ class Slot {
   Echoes& echoes_;
   EarlyInputs& early_;
   Events events_;
+  // With a warm-up. Once the model has answered, a silent one may have been lost. It may also wait
+  // for a model that is starting anew, so each try waits twice as long as the last.
+  Duration patience_ = config_.warm_up_timeout;
   std::mutex mutex_;
   std::condition_variable_any called_;
   bool connected_ = false;

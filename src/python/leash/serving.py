@@ -17,8 +17,10 @@ import asyncio
 import contextlib
 import http
 import logging
+import os
 import queue
 import secrets
+import signal
 import socket
 import ssl
 import sys
@@ -126,6 +128,10 @@ class ServedModel:
                     calls.put(call := _Call(request, Future()))
                     await connection.send(await asyncio.wrap_future(call.reply))
 
+        # Linux gives a container's first process no default action for a signal.
+        if (os.getpid() == 1 and threading.current_thread() is threading.main_thread()
+                and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL):
+            signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         with _listening(talk, host, port, tls) as url:
             for _ in range(self._width - 1):
                 threading.Thread(target=self._work, args=(calls, replica), daemon=True).start()

@@ -14,6 +14,9 @@
 
 namespace leash::relay {
 
+// The steps of a plan of that length, which answers the job `now`, end before it could start.
+bool is_spent(Instant now, const RobotLink& robot, const Job& job, double plan_s);
+
 class Delivery {
  public:
   using OnPlan = std::function<void(const wire::Plan&)>;
@@ -39,7 +42,7 @@ class Delivery {
   void describe(View& view) const;
 
  private:
-  void count(Instant now, const ServerLink& server, const Job& job, Outcome outcome);
+  void count(Instant now, const std::string& version, const Job& job, Outcome outcome);
   Outcomes& outcomes_of(const std::string& version);
   Result<> write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer,
                       Onset onset);
@@ -53,6 +56,8 @@ class Delivery {
   OnPlan on_plan_;
   wire::Envelope outbox_;
   std::map<std::string, Outcomes> outcomes_;
+  std::map<std::string, std::uint64_t> last_counted_;  // For each of those: `counts_made_` then.
+  std::uint64_t counts_made_ = 0;
   Histogram model_latency_;
   Histogram plan_age_;
 };

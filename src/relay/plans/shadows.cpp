@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/line_up.h"
+#include "relay/plans/delivery.h"
 #include "relay/plans/translate.h"
 #include "wire/stamp.h"
 
@@ -82,8 +83,7 @@ ServerLink* Shadows::on_request(const ServerLink& live, const Job& job,
                     .shadow = {link, copy.id()},
                     .versions = {server->model_version(), live.model_version()},
                     .robot = robot->profile(),
-                    .sent = job.sent,
-                    .useless = job.useless});
+                    .job = job});
   return server;
 }
 
@@ -93,14 +93,14 @@ void Shadows::on_answer(Instant now, const ServerLink& from, const wire::Answer&
     if (side.server != from.channel.link() || side.request != answer.request() || side.answer)
       continue;
     side.answer = answer;
-    if (from.is_shadow()) pair.took = now - pair.sent;
+    if (from.is_shadow()) pair.took = now - pair.job.sent;
   }
 }
 
 void Shadows::sweep(Instant now) {
   std::erase_if(pairs_, [&](const Pair& pair) {
     const bool over =
-        (pair.live.answer && pair.shadow.answer) || now - pair.sent > kPairGivenUpAfter;
+        (pair.live.answer && pair.shadow.answer) || now - pair.job.sent > kPairGivenUpAfter;
     if (over) settle(pair);
     return over;
   });
@@ -115,10 +115,10 @@ void Shadows::sweep(Instant now) {
 }
 
 void Shadows::settle(const Pair& pair) {
-  const auto outcome = pair.shadow.answer ? pair.shadow.answer->outcome() : wire::Answer::FAILED;
+  const auto outcome = pair.shadow.answer ? pair.shadow.answer->outcome() : wire::Answer::CANCELLED;
   if (outcome == wire::Answer::REFUSED) return;  // Another relay had the slot.
   ShadowView& sums = counts_[pair.versions];
-  sums.last = pair.sent;
+  sums.last = pair.job.sent;
   ++sums.counts[ShadowView::kCalls];
   if (outcome == wire::Answer::CANCELLED) return void(++sums.counts[ShadowView::kLate]);
   const auto plan_of = [&](const Side& side, const std::string& version) {
@@ -130,7 +130,12 @@ void Shadows::settle(const Pair& pair) {
   };
   const std::optional<wire::Plan> shadow = plan_of(pair.shadow, pair.versions.first);
   if (!shadow) return void(++sums.counts[ShadowView::kUnusable]);
-  if (pair.sent + pair.took > pair.useless) ++sums.counts[ShadowView::kLate];
+  const RobotLink* robot = fleet_.find(pair.job.robot);
+  if (const Instant came = pair.job.sent + pair.took; came > pair.job.useless) {
+    ++sums.counts[ShadowView::kLate];
+  } else if (robot != nullptr && is_spent(came, *robot, pair.job, length_s(*shadow))) {
+    return void(++sums.counts[ShadowView::kUnusable]);
+  }
   if (const auto live = plan_of(pair.live, pair.versions.second)) compare(*shadow, *live, sums);
 }
 

@@ -42,7 +42,7 @@ class Shadows {
     Side live, shadow;
     std::pair<std::string, std::string> versions;  // The shadow's, and the live one.
     wire::Profile robot;
-    Instant sent, useless;
+    Job job;          // The live one.
     Duration took{};  // For the shadow's answer.
   };
 

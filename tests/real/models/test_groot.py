@@ -78,3 +78,19 @@ def test_check_names_each_mend(site):
         status, said = check(site, model, keys)
         assert status == 2 and mend in said, said
     assert check(site, new, STOCK)[0] == check(site, old, STOCK + NPY)[0] == 0
+
+
+def test_check_names_each_input_that_lacks_the_models_past_moments(site):
+    class WithHistory(Groot):
+        def get_modality_config(self):
+            modalities = super().get_modality_config()
+            for kind in ("video", "state"):
+                modalities[kind]["as_json"]["delta_indices"] = [-20, 0]
+            return modalities
+
+        def get_action(self, observation, options=None):
+            raise ValueError("wrong shape")
+
+    status, said = check(site, WithHistory(by_number, KEYS), STOCK)
+    assert status == 2 and "set model.image.frames = 2" in said, said
+    assert '["state", "number"] at 2 moments, but only the main camera' in said
