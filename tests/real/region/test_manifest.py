@@ -1,5 +1,9 @@
 """The Kubernetes manifest's server, as a plain process in namespaces of its own."""
+import os
+import signal
 import socket
+import subprocess
+import sys
 from pathlib import Path
 
 import yaml
@@ -40,10 +44,23 @@ def test_a_pod_lives_with_no_model_or_relay_and_takes_a_renewed_secret(make_site
     assert wait_for(lambda: get(http, probe["path"])[0] == 200, 30), site.said("pod")
     assert get(http, "/readyz")[0] != 200
 
-    site.spawn("model", LEASH, "fake-model", "openpi",
-               "--port", model["readinessProbe"]["tcpSocket"]["port"])
+    # Only a command runs inside the pod, and so reaches a model on loopback.
+    model_probe = model["readinessProbe"]["exec"]["command"]
+    assert subprocess.run(model_probe, capture_output=True).returncode != 0
+    site.spawn("model", LEASH, "fake-model", "openpi", "--port", 8000)
+    assert wait_for(lambda: subprocess.run(model_probe, capture_output=True).returncode == 0, 30)
     mount_secret("..2", site.addresses[0])
     assert wait_for(lambda: get(http, "/readyz")[0] == 200, 30), site.said("pod")
     assert f"server pool:{socket.gethostname()} started" in site.said("pod")
     server.terminate()
     assert server.wait(30) == 0
+
+
+def test_a_served_model_ends_at_sigterm_as_a_containers_first_process(make_site):
+    isolate()
+    site = make_site(relays=0)
+    holder = site.spawn("model", "unshare", "--pid", "--kill-child", sys.executable, "-B",
+                        ROOT / "examples/policy.py")
+    assert wait_for(lambda: "ws://" in site.said("model"), 30), site.said("model")
+    os.kill(int(Path(f"/proc/{holder.pid}/task/{holder.pid}/children").read_text()), signal.SIGTERM)
+    assert wait_for(lambda: holder.poll() is not None, 10)
