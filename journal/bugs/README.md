@@ -440,10 +440,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A slow spell left a wide server with a slot or two](slow-spell-narrows-server.md) | open |
 | [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | open |
 | [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
+| [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
 | [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
 | [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
 | [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
+| [A pod of the Kubernetes manifest never became ready](manifest-pod-is-never-ready.md) | fixed |
 | [A policy's cancellation ended `leash.serve`](cancelled-call-ends-served-model.md) | fixed |
 | [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
 | [A queued task was told to continue the last task's plan](queued-task-gets-old-committed-plan.md) | fixed |
@@ -452,28 +454,34 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A server called its frozen model ready again](hung-model-rejoins.md) | fixed |
 | [A server that resumes from a pause serves frames that are long dead](paused-server-serves-dead-frames.md) | fixed |
 | [A server with no `[model.goal]` threw a task's goal away](goal-ignored-by-server.md) | fixed |
+| [A shadow whose plans were too short to drive looked flawless](shadow-with-short-plans-looks-sound.md) | fixed |
 | [A sideways speed drove as a turn rate](sideways-speed-drives-as-turn.md) | fixed |
 | [A slot limit that fell wrongly took 1,200 calls to rise](slot-limit-slow-to-rise.md) | fixed |
 | [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
 | [A steered robot drove a slow, noisy path at nearly three times its pace](noisy-waypoints-outrun-their-path.md) | fixed |
 | [A steered robot drove off a waypoint path that was too tight for it](steered-robot-takes-too-tight-waypoints.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
+| [A very slow shadow was called unusable, and never late](slow-shadow-called-unusable.md) | fixed |
 | [A waypoint path that needed more than `max_turn_rate` was not slowed](waypoints-over-turn-limit-run-wide.md) | fixed |
 | [A waypoint plan's first turn never drove](waypoints-turn-skipped.md) | fixed |
+| [After 64 model versions, a relay wiped the counts of those that served](many-versions-wipe-outcomes.md) | fixed |
 | [After a failed reload, the new function answered under the old version](failed-reload-keeps-new-function.md) | fixed |
 | [After a reload under the same version, two middle rows could trade plans for a minute](middle-rows-traded.md) | fixed |
 | [An uncalled server kept a false version for ever](hot-reload-version-stale.md) | fixed |
 | [An unreadable KServe version drove, and was logged as JSON](kserve-version-misread.md) | fixed |
 | [Another KServe model's reply was logged under the URL's name](other-models-reply-logged-under-urls-name.md) | fixed |
+| [As a container's first process, `leash.serve` ignored SIGTERM](served-model-ignores-sigterm-in-pod.md) | fixed |
 | [Behind a proxy that queued a second connection, a model with no echo drove nobody](queued-connection-stalls-server.md) | fixed |
 | [Each TLS connection to a model read all the system's authorities](tls-reloads-authorities.md) | fixed |
 | [In a batch, `done` was lost, and robots drove through their goals](served-batch-loses-done.md) | fixed |
+| [In float16, the warm-up's budget was infinite](half-float-budget-is-infinite.md) | fixed |
 | [Millimetres of noise in waypoints swung a standing robot about](waypoints-noise-spins.md) | fixed |
 | [New weights drove under the version in an old connection's metadata](metadata-version-stale.md) | fixed |
 | [New weights inside a Triton ensemble passed a pin](triton-ensemble-hides-new-weights.md) | fixed |
 | [Noise moved a robot whose waypoints said "wait, and then go"](waypoints-wait-then-go-moves.md) | fixed |
 | [On a busy server, each frame waited for its connection](handshake-before-every-call.md) | fixed |
 | [One failed request hid an ensemble](one-failed-lookup-hides-ensemble.md) | fixed |
+| [One lost warm-up kept a mended model out of the pool](lost-warm-up-keeps-model-out.md) | fixed |
 | [One message too many gave each robot the previous request's answer](stray-message-shifts-answers.md) | fixed |
 | [One passing error in a warm-up turned the echo off](echo-lost-after-warm-up-error.md) | fixed |
 | [One short pause of a model cost its server all slots but one](model-pause-shrinks-server.md) | fixed |
@@ -485,6 +493,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [With `batch = true`, a `batched` policy got two dimensions for the rows](batch-key-doubles-served-dimension.md) | fixed |
 | [With a 350 ms model, a waypoint path of 15 cm never drives](short-path-never-drives.md) | fixed |
 | [With a quick waypoint model and a long expiry, a robot weaved for ever](waypoints-weave-on-a-line.md) | fixed |
+| [`--check` named no mend for a GR00T policy that needs past frames](groot-views-have-no-history.md) | fixed |
 | [`done` beside a plan of no steps never ended the task](done-without-steps-ignored.md) | fixed |
 | [`done` beside an empty list of steps ended no task](done-beside-empty-list-is-refused.md) | fixed |
 | [`leash.serve` lost a row's `done`](done-lost-in-a-served-batch.md) | fixed |
