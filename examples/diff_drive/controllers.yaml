@@ -17,9 +17,10 @@ diff_drive_controller:
 
     # Its default of 0.5 s is far too long, and 0 turns it off. robot.toml must state the same.
     cmd_vel_timeout: 0.04
-    # Odometry must come from the wheels, and within [odometry] lag_ms: this window delays it 50 ms.
+    # Odometry must come from the wheels, and promptly. With the default window of 10, stops look
+    # slow, and `leash base-test` takes a third off the speed.
     open_loop: false
-    velocity_rolling_window_size: 10
+    velocity_rolling_window_size: 2
 
     # Leash's `brake` and `turn_brake`, in both directions. With no limit, a command that is a moment
     # late makes the controller ask for zero at once. With a lower one, every stop takes too long.

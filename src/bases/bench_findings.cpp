@@ -12,6 +12,11 @@
 namespace leash::bases {
 namespace {
 
+const char* who_else_brakes(const guard::BaseContract& base) {
+  if (base.is_keeper()) return "  # Give the firmware the same.";
+  return base.reads_stamps() ? "  # Give the controller's limiter the same." : "";
+}
+
 constexpr Duration kLongestOdometryGap = 110ms;
 constexpr Duration kMostDoubt = 22ms;  // A period of odometry at 50 Hz, and some jitter.
 
@@ -63,12 +68,14 @@ Result<AxisAdvice> advise_axis(const BenchClaims& claims, std::span<const BenchS
         "the base cannot stop within 300 ms from any useful speed; shorten its timeout and its "
         "ramp, and turn off any filter on odometry");
   }
-  return AxisAdvice{brake, was_late ? std::optional(top) : std::nullopt,
-                    fmt::format("{} = {:g}\n{} = {:g}{}\n", turns ? "max_turn_rate" : "max_speed",
-                                top, turns ? "turn_brake" : "brake", brake,
-                                brake < stated_brake && claims.limits.base.is_keeper()
-                                    ? "  # Give the firmware the same."
-                                    : "")};
+  return AxisAdvice{
+      brake, was_late ? std::optional(top) : std::nullopt,
+      fmt::format("{} = {:g}{}\n{} = {:g}{}\n", turns ? "max_turn_rate" : "max_speed", top,
+                  top < 0.95 * stated.max_per_s / 1e6
+                      ? "  # Lowered. A filter on odometry also makes stops look slow."
+                      : "",
+                  turns ? "turn_brake" : "brake", brake,
+                  brake < stated_brake ? who_else_brakes(claims.limits.base) : "")};
 }
 
 // Where the wheels come to stay at rest. A lone zero, or one on their way past rest, is not that.

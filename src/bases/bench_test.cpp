@@ -60,6 +60,7 @@ class Bench {
       return stop.has_value();
     };
     TRY(until_unspoilt(trial));
+    reverses_ = !reverses_;
     stop->is_from_top = share == 1;
     attendant_.tell(fmt::format(
         "  from {:.2f} {}: it began to brake after {} ms, and rested after {} ms\n",
@@ -88,13 +89,15 @@ class Bench {
   }
 
   // On the floor it heads back to where the test began, however often trials are repeated.
+  // Otherwise trials take turns in direction, since a base may stop in only one.
   [[nodiscard]] Stroke stroke_of(bool turns, double share) const {
     const double radius_m = limits_.min_radius_um / 1e6;
     double linear = limits_.linear.max_per_s;
     double angular = turns ? limits_.angular.max_per_s : 0;
     if (turns) linear = std::min(linear, angular * radius_m);
     if (radius_m > 0) angular = std::min(angular, linear / radius_m - 100);  // Less, for rounding.
-    if (on_floor_ && odometry_.way_m() > start_m_ + 0.01) share = -share;
+    const bool travels = on_floor_ && linear > 0;
+    if (travels ? odometry_.way_m() > start_m_ + 0.01 : reverses_) share = -share;
     return {{static_cast<std::int32_t>(share * linear), static_cast<std::int32_t>(share * angular)},
             turns};
   }
@@ -271,6 +274,7 @@ class Bench {
   Velocity told_;
   Instant told_at_;
   bool paused_ = false;
+  bool reverses_ = false;
 };
 
 std::string ask_consent(Attendant& attendant, const guard::Limits& limits) {

@@ -7,6 +7,7 @@
 #include "bases/keeper_base.h"
 #include "bases/keeper_settings.h"
 #include "host/unforked.h"
+#include "io/net/socket_address.h"
 
 namespace leash::bases {
 
@@ -31,12 +32,16 @@ class PortLine final : public KeeperLine {
 
   void listen(const std::stop_token& stop);
   bool read(Piece& piece) const;
-  void reopen() const;
+  void reopen();
+  void set_up_again(bool is_silent);
 
   const io::Clock& clock_;
   const KeeperSettings settings_;
   const io::Descriptor port_;
-  std::optional<Duration> slew_;  // As the Link was last told of it.
+  std::shared_ptr<const void> kept_from_children_;  // Once it has been opened again.
+  std::string modes_;                               // Of a serial port, as they were set.
+  io::SocketAddress peer_;                          // Over UDP.
+  std::optional<Duration> slew_;                    // As the Link was last told of it.
   boost::lockfree::spsc_queue<Piece, boost::lockfree::capacity<512>> pieces_;
   host::UnforkedThread listener_;
 };

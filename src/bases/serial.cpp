@@ -13,6 +13,11 @@ SerialRate rate_of(int fd) {
   return {modes.c_ospeed, 10 + has(PARENB) + has(CSTOPB)};
 }
 
+std::string modes_of(int fd) {
+  std::string modes(sizeof(termios2), '\0');
+  return ioctl(fd, TCGETS2, modes.data()) == 0 ? modes : "";
+}
+
 bool make_raw(int fd, std::int64_t baud) {
   termios2 modes{.c_cflag = CS8 | CREAD | CLOCAL | BOTHER};
   modes.c_ispeed = modes.c_ospeed = static_cast<speed_t>(baud);

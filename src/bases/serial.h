@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "units/units.h"
 
@@ -23,5 +24,7 @@ SerialRate rate_of(int fd);
 
 // Eight raw bits, with no parity and no flow control. False leaves the cause in errno.
 bool make_raw(int fd, std::int64_t baud);
+// As bytes to compare. Empty unless `fd` is a terminal.
+std::string modes_of(int fd);
 
 }  // namespace leash::bases

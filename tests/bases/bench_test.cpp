@@ -131,6 +131,16 @@ TEST_F(BenchTest, AdvisesOnlyLimitsUnderWhichTheBaseStopsInTime) {
   }
 }
 
+TEST_F(BenchTest, RefusesAWatchdogThatWorksInOnlyOneDirection) {
+  for (const char* place : {"lifted", "floor"}) {
+    for (const int axis : {0, 1}) {
+      answer = place;
+      timeout = [&]() -> Duration { return told.at(axis) < 0 ? 1h : 48ms; };
+      EXPECT_THAT(complaint(), HasSubstr("must brake by itself")) << place << axis;
+    }
+  }
+}
+
 TEST_F(BenchTest, DoesNotFlatterABaseThatStopsBetweenTwoReadings) {
   brakes = {1000, 1500};
   odometry_period = 20ms;
@@ -138,6 +148,12 @@ TEST_F(BenchTest, DoesNotFlatterABaseThatStopsBetweenTwoReadings) {
     timeout = [&] { return truth; };
     EXPECT_NEAR(advised().base.timeout / 1.0ms, truth / 1.0ms + 10, 10);
   }
+}
+
+TEST_F(BenchTest, SaysThatAFilterMayBeWhyItLowersASpeed) {
+  EXPECT_THAT(or_throw(run()), testing::Not(HasSubstr("filter")));
+  brakes = {3, 6};
+  EXPECT_THAT(or_throw(run()), HasSubstr("filter"));
 }
 
 TEST_F(BenchTest, DoesNotFlatterABrakeThatFadesWithSpeed) {
