@@ -34,6 +34,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
 | [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
+| [A robot whose address changed never heard its UDP keeper again](udp-keeper-lost-with-own-address.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
 | [A short stall or a slow link voided a plan's first command](first-command-voided.md) | fixed |
 | [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
@@ -42,7 +43,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A stopped robot set off when its base's driver woke](queued-command-moves-stopped-robot.md) | fixed |
 | [A timeout of 0 passed for a base that obeys deadlines](zero-timeout-passes-for-deadlines.md) | fixed |
 | [After a lost command of a brake, an uneven link crowded later steps](lost-brake-crowds-steps.md) | fixed |
+| [After a replug, a forked child kept the keeper's port](replugged-keeper-stays-locked-by-child.md) | fixed |
 | [After an outage on UDP, wheels that had stopped were told 1 m/s in one step](lost-datagrams-jerk-the-wheels.md) | fixed for long outages, and open for short ones |
+| [Another program's baud rate halted the robot for good](probed-port-halts-keeper-for-good.md) | fixed |
 | [Commands that left the queue after `accept_by` were confirmed](slow-reader-discard-confirmed.md) | fixed |
 | [Each lost command of a brake cost the stop a tick](lost-brakes-draw-stop-out.md) | fixed |
 | [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
@@ -66,7 +69,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The C++ example got a lasting base fault from a pause](example-faults-after-pause.md) | fixed |
 | [The bench test added odometry's delay to the timeout](bench-overstates-timeout.md) | fixed |
 | [The bench test drove a held robot, and drove on old keys](bench-test-drives-without-leave.md) | fixed |
+| [The bench test passed a base that never stops a right turn](base-test-turns-only-one-way.md) | fixed |
 | [The bench test printed a config that the base could not keep](bench-test-flatters-a-base.md) | fixed |
+| [The bench test took a third off the example's speed, and gave no reason](bench-slows-the-diff-drive-example.md) | fixed |
 | [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |
 | [The example firmware never loaded its timer's prescaler](example-firmware-clock-runs-fast.md) | fixed |
 | [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
@@ -535,6 +540,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
+| [A ROS robot's waits were called a local stop](missing-stop-node-is-called-a-local-stop.md) | fixed |
 | [A `cancelOrder` with a used id was dropped in silence](cancel-with-used-id-reads-finished.md) | fixed |
 | [A `clear` freed a faulty robot long after its command had ended](interrupted-clear-stays-in-force.md) | fixed |
 | [A bare handshake passed for catching up](handshake-passes-for-catching-up.md) | fixed |
@@ -673,6 +679,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
+| [An old second copy hid the later pin](second-copy-hides-saved-pin.md) | fixed |
 | [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order or lift that every relay refused looked in effect](refused-order-looks-in-effect.md) | fixed |
 | [An order that waited in a queue for over 5 s lifted a later hold or stop](queued-order-counts-as-fresh.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -687,6 +694,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Control characters beyond ASCII reached the model](unicode-control-reaches-model.md) | fixed |
 | [Ctrl-C hid an order, or was ignored](interrupted-wait-hides-the-order.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
+| [Frames that were too large were called a silent camera](large-frame-called-silent-camera.md) | fixed |
+| [Just after a start, `halt()` hid a saved fault](halt-is-none-at-start.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
 | [Noise hid a frozen position, and areas never looked for one](jitter-hides-frozen-position.md) | fixed |
@@ -736,6 +745,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`clear --area` freed a robot 700 m outside the area](clear-area-frees-robot-outside.md) | fixed |
 | [`clear` took a silent or old robot for a sound one, and could take three timeouts](clear-passes-over-silent-robot.md) | fixed |
 | [`hold --all --wait` exited with 0 while a site that was newer than the key drove](hold-all-skips-site-newer-than-key.md) | fixed |
+| [`leash robot` could not exit while its log hung, and listed a `done` too soon](ros-robot-waits-for-hung-log.md) | fixed |
 | [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
 | [`lift` and `list` believed the first relay to answer](lift-believes-first-cut-off-relay.md) | fixed |
 | [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |

@@ -17,7 +17,16 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
   host::inform(fmt::format("robot {} started, in ROS 2 domain {}", config.robot.options.name,
                            config.ros.domain));
   loop.run();
-  return Exit::kWell;
+  host::DeployedRobot& robot = bridge.robot();
+  robot.custodian().begin_last_call();
+  bridge.finish();
+  robot.close_fleet_link();
+  if (robot.save_restraints() && robot.await_log()) return Exit::kWell;
+  host::warn(
+      "the robot has stopped, but its disk does not answer; its last restraints and records may be "
+      "lost");
+  robot.custodian().finish();
+  std::exit(static_cast<int>(Exit::kWell));
 }
 
 Result<Exit> show_robot(const ros::BridgeConfig& config) {

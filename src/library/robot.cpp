@@ -35,8 +35,6 @@ constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
 // Longer, since the program goes on, and frees what such a call may still use.
 constexpr Duration kCallbackAtEndWithin = 5s;
-constexpr Duration kSaveWithin = 10s;
-constexpr Duration kLogWithin = 3s;
 
 host::Task inner(Task task) {
   return {{},
@@ -113,6 +111,15 @@ class Robot::Impl : public host::Unforked {
     sign_off();
   }
 
+  // The control thread learns of a restraint only from the next tick, and the first is 200 ms off.
+  log::Hindrance::Reason hindrance() {
+    const log::Hindrance::Reason told = robot.hindrance();
+    if (told != log::Hindrance::NONE && told != log::Hindrance::HELD) return told;
+    const log::Hindrance::Reason next = robot.base().restrained_by();
+    if (base.stop.is_held() && !log::is_base_fault(next)) return log::Hindrance::LOCAL_STOP;
+    return next == log::Hindrance::NONE ? told : next;
+  }
+
   const std::unique_ptr<host::Notices> notices;
   const host::Voice voice;
   io::Loop loop;
@@ -144,14 +151,13 @@ class Robot::Impl : public host::Unforked {
   void sign_off() {
     std::call_once(signed_off_, [this] {
       robot.close_fleet_link();
-      disk_answers_ = robot.restraints().flush(kSaveWithin);
+      disk_answers_ = robot.save_restraints();
     });
     robot.custodian().finish();
   }
 
   bool await_disk() {
-    if (disk_answers_ && robot.restraints().flush(kSaveWithin) && robot.await_log(kLogWithin))
-      return true;
+    if (disk_answers_ && robot.save_restraints() && robot.await_log()) return true;
     host::warn(
         "the robot has stopped, but its disk does not answer; its last restraints and records may "
         "be lost, and the log's folder stays taken until the program ends");
@@ -311,15 +317,13 @@ std::optional<Odometry> Robot::odometry() const {
 void Robot::clear_fault() noexcept { impl_->robot.base().clear_fault(); }
 
 std::optional<Halt> Robot::halt() const {
-  const log::Hindrance::Reason reason = impl_->robot.hindrance();
+  const log::Hindrance::Reason reason = impl_->hindrance();
   if (reason == log::Hindrance::NONE) return {};
   return Halt{log::code_of(reason), std::string(log::describe(reason))};
 }
 
 Robot::State Robot::state() const noexcept {
   switch (impl_->robot.motion()) {
-    case wire::WAITING:
-      return State::kWaiting;
     case wire::DRIVING:
       return State::kDriving;
     case wire::BRAKING:
@@ -327,8 +331,12 @@ Robot::State Robot::state() const noexcept {
     case wire::HALTED:
       return State::kHalted;
     default:
-      return impl_->robot.hindrance() == log::Hindrance::HELD ? State::kHeld : State::kParked;
+      break;
   }
+  const log::Hindrance::Reason reason = impl_->hindrance();
+  if (reason == log::Hindrance::HELD) return State::kHeld;
+  if (impl_->robot.tasks().head().task == nullptr) return State::kParked;
+  return reason == log::Hindrance::NONE ? State::kWaiting : State::kHalted;
 }
 
 std::vector<std::string> Robot::restraints() const { return impl_->robot.restraints().standing(); }

@@ -50,6 +50,10 @@ constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
     {Hindrance::RESTRAINT_UNSAVED,
      "a limit, hold or stop cannot be saved, so a restart would lift it; mend the log's disk"},
     {Hindrance::HELD, "it is held in traffic"},
+    {Hindrance::FRAMES_TOO_LARGE,
+     "its frames are too large, with their goal image and state; the robot's console has the size"},
+    {Hindrance::AWAITS_NODES,
+     "it waits to hear its ROS nodes, as after a start, a pause or a change of address"},
 };
 static_assert(std::size(kWords) <= 8 * sizeof(Reasons));
 

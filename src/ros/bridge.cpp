@@ -114,7 +114,10 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
 }
 
 // The last command, which is zero, may still be waiting to leave, and so may the tasks' ends.
-Bridge::~Bridge() {
+Bridge::~Bridge() { finish(); }
+
+void Bridge::finish() {
+  if (std::exchange(finished_, true)) return;
   base_.finish();
   dispatch_.catch_up();
   tell_list();
@@ -240,6 +243,7 @@ void Bridge::tell_list_soon() {
 
 void Bridge::tell_list() {
   list_is_due_ = false;
+  if (robot_.tasks().any_awaits_log()) return tell_list_soon();
   if (session()) session()->list.say(dispatch_.list());
 }
 

@@ -26,6 +26,9 @@ class Bridge {
   Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice);
   ~Bridge();
 
+  // Once the loop has stopped: sends the last command and statuses.
+  void finish();
+
   [[nodiscard]] host::DeployedRobot& robot() { return robot_; }
 
  private:
@@ -81,6 +84,7 @@ class Bridge {
   Health odometry_health_;
   Health command_health_;
   bool list_is_due_ = false;
+  bool finished_ = false;
   io::Timer list_timer_;
   io::Timer review_timer_;
   std::unique_ptr<bases::DeployedKeeper> keeper_;

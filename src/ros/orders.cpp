@@ -68,9 +68,12 @@ void Orders::obey(const std::function<void(Instant)>& event) {
   rules_->on_fleet_orders(now, robot_.tasks().fleet_orders().begun);
   std::vector<bool> marked;
   // This comes first, so that the robot is never let go without what it sets.
-  robot_.restraints().change([&](orders::Set& /*set*/) {
+  robot_.restraints().change([&](const orders::Set& set) {
     event(now);
     verdict_ = rules_->review(now);
+    lacks_stop_node_ = std::ranges::any_of(set.all(), [](const orders::Restraint& one) {
+      return one.key.source == orders::Source::kNoStopNode;
+    });
     for (std::size_t i = 0; i < topics_.size(); ++i) marked.push_back(rules_->is_marked(i));
   });
   tell_base();
@@ -85,8 +88,9 @@ void Orders::obey(const std::function<void(Instant)>& event) {
 void Orders::tell_base() {
   StopTopic::State worst = kClear;
   for (const StopTopic::State state : verdict_.stops) worst = std::max(worst, state);
-  if (verdict_.catching_up || verdict_.awaits_word || worst == kUnheard || worst == kPressed) {
-    return base_.stop(log::Hindrance::LOCAL_STOP);
+  if (worst == kPressed) return base_.stop(log::Hindrance::LOCAL_STOP);
+  if (verdict_.catching_up || verdict_.awaits_word || (worst == kUnheard && !lacks_stop_node_)) {
+    return base_.stop(log::Hindrance::AWAITS_NODES);
   }
   if (worst == kClear) return base_.allow_until(verdict_.until);
   base_.stop(worst == kUnwatched ? log::Hindrance::STOP_SOURCE_UNWATCHED

@@ -82,6 +82,7 @@ class Orders {
   std::vector<Topic> topics_;
   std::optional<Rules> rules_;  // Its Set is the robot's, so only obey() may let it change that.
   Rules::Verdict verdict_;
+  bool lacks_stop_node_ = false;
   std::set<std::string> reported_;  // The restraints that the operator has been told how to lift.
 };
 

@@ -419,6 +419,28 @@ TEST_F(RestraintsTest, APinOutlastsARestartUnlessItsConfigChanges) {
   EXPECT_THAT(boot("").at_start().version, HasSubstr("cannot be read"));
 }
 
+TEST_F(RestraintsTest, AnOldOrEmptySecondCopyHidesNoLaterNote) {
+  const auto boot = [&] {
+    restart();
+    return SavedPin(*restraints, {}, [](const std::string&) {});
+  };
+  const auto snapshot = std::filesystem::path(spare).concat(".old");
+  for (const std::string word : {"old", "new"}) {
+    boot().save({word});
+    ASSERT_TRUE(restraints->open_note("note"));
+    restraints->set_note("note", R"({"word":")" + word + R"("})");
+    restraints.reset();
+    if (word == "old") std::filesystem::copy(spare, snapshot);
+  }
+  std::filesystem::remove_all(spare);
+  std::filesystem::rename(snapshot, spare);
+  EXPECT_EQ(boot().at_start().version, "new");
+  EXPECT_EQ(restraints->open_note("note"), R"({"word":"new"})");
+  restraints.reset();
+  std::filesystem::resize_file(spare / "model_pin", 0);
+  EXPECT_THAT(boot().at_start().version, HasSubstr("cannot be read"));
+}
+
 TEST_F(RestraintsTest, AHoldWaitsForNoOtherFile) {
   spare.clear();
   restart();

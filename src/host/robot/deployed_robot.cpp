@@ -28,8 +28,11 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
   }
   or_throw(check_folder(config.log_folder, config.options.declared.pretend_hardware));
   io::close_to_others(spare_folder_for(config.log_folder));
-  return or_throw(
+  auto disk = or_throw(
       retention::take_log_folder(config.log_folder, config.membership.key, config.custody));
+  // Made now, so that the first restraint need not wait for that. Restraints tells of a failure.
+  std::ignore = io::make_disk(spare_folder_for(config.log_folder));
+  return disk;
 }
 
 }  // namespace

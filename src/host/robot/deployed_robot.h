@@ -94,8 +94,10 @@ class DeployedRobot {
   void abandon_listeners() { outlet_.abandon(); }
 
   void close_fleet_link() { fleet_.close(); }
-  // As in RobotHost.
-  bool await_log(Duration patience) { return host_.await_log(patience); }
+  // For an exit. After a false, a thread is stuck in the disk, and the destructor would wait for
+  // it.
+  bool save_restraints() { return restraints_.flush(10s); }
+  bool await_log() { return host_.await_log(3s); }
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
   [[nodiscard]] CheckedBase& base() { return base_; }

@@ -198,6 +198,11 @@ bool Tasks::awaits_log(TaskId id) const {
   return unlogged_.contains(id);
 }
 
+bool Tasks::any_awaits_log() const {
+  const std::lock_guard lock(mutex_);
+  return !unlogged_.empty();
+}
+
 TaskId Tasks::named(const std::string& name) const {
   if (name.empty()) return {};
   const std::lock_guard lock(mutex_);

@@ -108,6 +108,7 @@ class Tasks {
   [[nodiscard]] FleetOrders fleet_orders() const;
   [[nodiscard]] TaskStatus status(TaskId id) const;
   [[nodiscard]] bool awaits_log(TaskId id) const;
+  [[nodiscard]] bool any_awaits_log() const;
   // As in Robot::find_task().
   [[nodiscard]] TaskId named(const std::string& name) const;
 

@@ -25,6 +25,7 @@ Duration lag_of(Hindrance::Reason reason) {
     case Hindrance::LOG_STALLED:
       return 600ms;
     case Hindrance::CAMERA_SILENT:
+    case Hindrance::FRAMES_TOO_LARGE:
     case Hindrance::BASE_NOT_AT_REST:
     case Hindrance::COMMANDS_LATE:
     case Hindrance::NO_TURN:

@@ -87,7 +87,9 @@ bool is_kept_from_work(const Trouble* one) {
       robot.telemetry().hindrance() == log::Hindrance::NONE) {
     return robot.halted_ms() >= kReasonComesMs;
   }
-  return kind != Trouble::kHalted || robot.telemetry().hindrance() != log::Hindrance::LOCAL_STOP ||
+  const auto reason = robot.telemetry().hindrance();
+  return kind != Trouble::kHalted ||
+         (reason != log::Hindrance::LOCAL_STOP && reason != log::Hindrance::AWAITS_NODES) ||
          robot.halted_ms() > kBriefStopMs;
 }
 

@@ -480,7 +480,10 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
   if (feed_.failing()) return log::Hindrance::LOG_FAILED;
   if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;
   if (const auto reason = base_contact_.hindrance(); reason != log::Hindrance::NONE) return reason;
-  if (now - camera_seen_at_ > kCameraSilence) return log::Hindrance::CAMERA_SILENT;
+  if (now - camera_seen_at_ > kCameraSilence) {
+    return oversized_at_ >= now - kCameraSilence ? log::Hindrance::FRAMES_TOO_LARGE
+                                                 : log::Hindrance::CAMERA_SILENT;
+  }
   // Frames come and ticks do not, as when the base's send() never returns.
   if (now - reported_at_ > kMotorLoopSilence) return log::Hindrance::COMMANDS_LATE;
   return only_held_ ? log::Hindrance::HELD : log::Hindrance::NONE;

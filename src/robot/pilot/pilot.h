@@ -60,6 +60,7 @@ class Pilot {
   // False if no plan could ever come of the frame, so do not send it: it is already too old, is
   // from the future, or its number or capture time is not above the last frame's.
   bool note_frame(Instant now, FrameNumber number, Instant captured);
+  void note_oversized_frame(Instant now) { oversized_at_ = now; }
   // The frame left for a relay, with the current instruction, as bytes that have this checksum.
   void note_sent(FrameNumber number, std::uint32_t checksum);
 
@@ -222,6 +223,7 @@ class Pilot {
   std::uint64_t changes_ = 0;
   SpeedCeiling ceiling_;
   guard::RimLimit rim_;
+  Instant oversized_at_ = Instant::min();
   std::int32_t logged_speed_limit_um_s_ = guard::kNoSpeedLimit;
   std::uint64_t schedules_ = 0;
   std::optional<Candidate> candidate_;

@@ -32,7 +32,8 @@ void Tally::begin_instruction() {
 
 void Tally::on_hindrance(Reason own, Reason relays) {
   const Reason halt = own == Hindrance::HELD ? Hindrance::NONE : own;
-  const bool ordered = halt == Hindrance::LOCAL_STOP || halt == Hindrance::ZERO_SPEED_LIMIT;
+  const bool ordered = halt == Hindrance::LOCAL_STOP || halt == Hindrance::AWAITS_NODES ||
+                       halt == Hindrance::ZERO_SPEED_LIMIT;
   if (halt == Hindrance::LOCAL_STOP && halt != halt_) versions.add(wire::VersionWork::LOCAL_STOPS);
   if (std::exchange(halt_, halt) != halt && halt != Hindrance::NONE && !ordered) {
     versions.add(wire::VersionWork::HALTS);

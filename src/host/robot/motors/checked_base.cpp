@@ -35,6 +35,7 @@ guard::Senses CheckedBase::sense() {
   senses.speed_limit_um_s = restraints.limit_um_s;
   senses.rim = restraints.rim;
   senses.pins = pins_;
+  senses.local_stop |= restraints.awaits_stop_node;
   const bool overran = overran_.is_set();
   log::Reasons stops = senses.local_stop ? log::as_set(base_.stop_reason()) : 0;
   if (overran) stops |= log::as_set(log::Hindrance::BASE_OVERRAN);
@@ -66,6 +67,15 @@ guard::Senses CheckedBase::sense() {
   senses.only_held = restraints.held && !senses.local_stop;
   senses.local_stop |= senses.only_held;
   return senses;
+}
+
+log::Hindrance::Reason CheckedBase::restrained_by() const {
+  if (overran_.is_set()) return log::Hindrance::BASE_OVERRAN;
+  if (stops_slowly_.is_set()) return log::Hindrance::BASE_STOPS_SLOWLY;
+  const orders::Strictest strictest = restraints_.strictest();
+  if (strictest.stopped) return log::Hindrance::LOCAL_STOP;
+  if (strictest.limit_um_s == 0) return log::Hindrance::ZERO_SPEED_LIMIT;
+  return strictest.held ? log::Hindrance::HELD : log::Hindrance::NONE;
 }
 
 void CheckedBase::send(const guard::Command& command) {

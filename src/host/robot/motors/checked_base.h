@@ -39,6 +39,8 @@ class CheckedBase final : public MotorBase {
     return time == kNever ? std::nullopt : std::optional(time);
   }
 
+  // What the next tick will find among the restraints. From any thread but the tick thread.
+  [[nodiscard]] log::Hindrance::Reason restrained_by() const;
   // Every stop, halt and hold that stands, or has stood since the last call. For one thread.
   log::Reasons take_stops() { return stops_since_.exchange(0) | stops_; }
 

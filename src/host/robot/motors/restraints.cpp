@@ -30,6 +30,11 @@ constexpr Tick kMostTicksUnsaved = 2 * kTicksPerSecond;
 
 orders::Key own(orders::Effect effect) { return {orders::Source::kSoftware, effect}; }
 
+bool is_of_stop_node(const orders::Restraint& one) {
+  return one.key.source == orders::Source::kStopNode ||
+         one.key.source == orders::Source::kNoStopNode;
+}
+
 std::size_t count_listed(const orders::Set& set) {
   return std::ranges::count_if(
       set.all(), [](const orders::Restraint& one) { return rules_of(one.key.source).listed; });
@@ -44,6 +49,11 @@ Result<std::string> read_note(io::Disk& disk, const std::string& file) {
   constexpr std::size_t kMaxBytes = 16 << 20;
   const std::optional<std::uint64_t> bytes = TRY(disk.size_of(file));
   return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
+}
+
+Result<Note> read_numbered(io::Disk& disk, const std::string& file) {
+  if (TRY(disk.size_of(file)) == 0) return fail("it is empty");
+  return read_note(disk, file).map(Note::from_file);
 }
 
 std::string draft_of(const std::string& file) { return file + ".new"; }
@@ -205,20 +215,26 @@ Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
 }
 
 Result<std::string> Restraints::open_note(const std::string& file) {
-  Result<std::string> text = read_note(first_.disk, file);
-  // The spare is written first, so it is the later, unless it could not be written.
+  Result<Note> note = read_numbered(first_.disk, file);
+  std::uint64_t last = note ? note->number : 0;
+  // The spare is written first, so it is the later, unless it was restored or could not be written.
   if (may_have(spare_at_start_.get(), file)) {
-    Result<std::string> spare = read_note(*spare_at_start_, file);
+    Result<Note> spare = read_numbered(*spare_at_start_, file);
+    // An older release wrote no number. A text that could not have had one is damaged.
+    const bool is_older = spare && spare->number < last && spare->to_file() != spare->text;
     const bool in_doubt =
-        (!spare || !text || *spare != *text) && may_have(&first_.disk, kSpareIsBehind);
-    text = in_doubt ? fail("its two copies differ") : std::move(spare);
+        (!spare || !note || spare->text != note->text) && may_have(&first_.disk, kSpareIsBehind);
+    last = std::max(last, spare ? spare->number : 0);
+    if (!is_older) note = in_doubt ? fail("its two copies differ") : std::move(spare);
   }
-  return text;
+  const std::lock_guard lock(flags_mutex_);
+  last_note_ = std::max(last_note_, last);
+  return TRY(std::move(note)).text;
 }
 
 void Restraints::set_note(const std::string& file, std::string text) {
   const std::lock_guard lock(flags_mutex_);
-  notes_[file] = std::move(text);
+  if (notes_[file].text != text) notes_[file] = {std::move(text), ++last_note_};
   changed_.ring();
 }
 
@@ -260,16 +276,22 @@ void Restraints::change(const std::function<void(orders::Set&)>& change) {
   const orders::Set before = set_;
   change(set_);
   orders::Strictest others;
+  bool awaits_stop_node = false;
   guard::RimLimit rim;
   for (const orders::Restraint& one : set_.all()) {
     const orders::Source source = one.key.source;
-    if (source != orders::Source::kSoftware && source != orders::Source::kBase) others.add(one);
+    if (is_of_stop_node(one)) {
+      awaits_stop_node = true;
+    } else if (source != orders::Source::kSoftware && source != orders::Source::kBase) {
+      others.add(one);
+    }
     if (one.terms.reach_um > 0) {
       rim = {std::min(rim.um_s, one.terms.um_s), std::max(rim.reach_um, one.terms.reach_um)};
     }
   }
   // The stop is set first and cleared last, so that no tick finds the robot freer than either Set.
   if (others.stopped) others_stop_.set(true);
+  if (awaits_stop_node) nodes_stop_.set(true);
   if (others.held) others_hold_.set(true);
   others_limit_um_s_ = std::min(others_limit_um_s_.load(), others.limit_um_s);
   write_atomics(before);
@@ -277,6 +299,7 @@ void Restraints::change(const std::function<void(orders::Set&)>& change) {
   rim_ = rim;
   others_hold_.set(others.held);
   others_stop_.set(others.stopped);
+  nodes_stop_.set(awaits_stop_node);
   const bool stricter = !before.covers(set_);
   if (stricter || count_listed(set_) != count_listed(before)) note_change(stricter);
 }
@@ -299,6 +322,7 @@ void Restraints::write_atomics(const orders::Set& before) {
 Restraints::InForce Restraints::take() {
   InForce now;
   now.stopped = others_stop_.take();
+  now.awaits_stop_node = nodes_stop_.take();
   now.limit_um_s = std::min(limit_um_s_.load(), others_limit_um_s_.load());
   static_assert(decltype(rim_)::is_always_lock_free);
   now.rim = rim_;
@@ -309,9 +333,16 @@ Restraints::InForce Restraints::take() {
     ticks_unsaved_ = 0;
   }
   const bool overdue = ++ticks_unsaved_ > kMostTicksUnsaved || saving_fails_;
-  now.unsaved = overdue && saved_tightenings_ < awaited_tightenings_ &&
-                static_cast<orders::Strictest&>(now) != orders::Strictest{};
+  now.unsaved =
+      overdue && saved_tightenings_ < awaited_tightenings_ &&
+      (now.awaits_stop_node || static_cast<orders::Strictest&>(now) != orders::Strictest{});
   return now;
+}
+
+orders::Strictest Restraints::strictest() {
+  const std::lock_guard lock(flags_mutex_);
+  read_atomics();
+  return set_.strictest();
 }
 
 std::vector<std::string> Restraints::standing(bool only_at_rest) {
@@ -464,7 +495,9 @@ Result<> Restraints::save_on(Shelf& shelf, Instant now, const Notes& notes) {
   TRY(limit);
   TRY(list);
   TRY(flags);
-  for (const auto& [file, text] : notes) TRY(then_stricter(save_text(shelf, now, file, text)));
+  for (const auto& [file, note] : notes) {
+    TRY(then_stricter(save_text(shelf, now, file, note.to_file())));
+  }
   return {};
 }
 

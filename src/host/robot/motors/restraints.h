@@ -17,6 +17,7 @@
 
 #include "guard/schedule.h"
 #include "host/robot/motors/limit_file.h"
+#include "host/robot/motors/note.h"
 #include "host/robot/motors/stop_latch.h"
 #include "host/robot/threads/doorbell.h"
 #include "io/disk/durability.h"
@@ -61,7 +62,8 @@ class Restraints {
     std::string lift_others = "delete restraints.json from both its folders, with the robot off";
   };
   struct InForce : orders::Strictest {
-    bool unsaved = false;  // A restart would find the robot freer than it is.
+    bool unsaved = false;           // A restart would find the robot freer than it is.
+    bool awaits_stop_node = false;  // A stop that `stopped` leaves out, since the base knows why.
     guard::RimLimit rim;
   };
 
@@ -105,6 +107,7 @@ class Restraints {
   // short, but no Flag: whoever adds one obeys it.
   InForce take();
 
+  [[nodiscard]] orders::Strictest strictest();
   // What stands and whose it is, a phrase for each. `only_at_rest` leaves out limits above zero.
   [[nodiscard]] std::vector<std::string> standing(bool only_at_rest = false);
   // What an earlier process set, and how to lift it. Empty if nothing is left of that.
@@ -118,7 +121,7 @@ class Restraints {
     std::map<std::string, std::string> written;  // Texts, by their files.
     std::unique_ptr<io::File> list_draft;        // Made ahead, which saves the list a sync.
   };
-  using Notes = std::map<std::string, std::string>;  // By their files.
+  using Notes = std::map<std::string, Note>;  // By their files.
 
   Result<double> load_limit();
   void load_list();
@@ -154,6 +157,7 @@ class Restraints {
   // What the Set has besides the flags and the software's own.
   StopLatch others_hold_;
   StopLatch others_stop_;
+  StopLatch nodes_stop_;
   std::atomic<std::int32_t> others_limit_um_s_ = guard::kNoSpeedLimit;
   std::atomic<guard::RimLimit> rim_{{}};
   // How often the robot has been restrained further, and how many of those a restart would find.
@@ -171,11 +175,12 @@ class Restraints {
       lead_{};  // Over the clock. After an hour every limit is steady, and no lift is rationed.
   Instant list_ages_at_;
   io::TokenBucket exact_lists_;
-  mutable std::mutex flags_mutex_;  // Guards the next four, but never across a call to the disk.
+  mutable std::mutex flags_mutex_;  // Guards the next five, but never across a call to the disk.
   orders::Set set_;
   orders::Set listed_{0};  // What `list_` was made from.
   std::deque<Flag> flags_;
   Notes notes_;
+  std::uint64_t last_note_ = 0;
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(); }};
   Doorbell changed_{loop_, [this] { save(); }};

@@ -15,6 +15,7 @@ class StopLatch {
 
   // True if it is held, or was pressed since the last call.
   bool take() { return pressed_.exchange(false) || held_; }
+  [[nodiscard]] bool is_held() const { return held_; }
 
  private:
   std::atomic<bool> held_ = false;
