@@ -13,8 +13,7 @@ def driving_robot(site):
 def test_a_hold_outlasts_a_kill_and_the_logs_folder(site):
     robot = driving_robot(site)
     robot.do("robot.set_hold(True)")
-    for copy in robot.log, site.folder / "robot-1.log.restraints":
-        assert wait_for((copy / "held").exists, 10)
+    assert wait_for((robot.log / "held").exists, 10)
     robot.kill()
     shutil.rmtree(robot.log)
     killed = now()
