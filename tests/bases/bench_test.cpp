@@ -39,7 +39,8 @@ class BenchTest : public testing::Test, public host::MotorBase, public io::Clock
   void step() {
     time += 1ms;
     for (const int axis : {0, 1}) {
-      const double most = std::min(brakes.at(axis), rate(speeds.at(axis), told.at(axis))) / 1e3;
+      const double most =
+          std::min(brakes.at(axis), rate(std::abs(speeds.at(axis)), std::abs(told.at(axis)))) / 1e3;
       speeds.at(axis) +=
           std::clamp((time > lapses ? 0 : told.at(axis)) - speeds.at(axis), -most, most);
     }
