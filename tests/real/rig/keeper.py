@@ -200,4 +200,5 @@ class Firmware:
         for last, step in zip(steps, steps[1:]):
             seconds = (step.clock - last.clock + 2) / 1e6
             for a, b, rise, fall in (last.v, step.v, 1.5, 4), (last.w, step.w, 3, 6):
-                assert last.boot != step.boot or -fall <= (b - a) / seconds <= rise, (last, step)
+                gain = a - b if (a or b) < 0 else b - a
+                assert last.boot != step.boot or -fall <= gain / seconds <= rise, (last, step)
