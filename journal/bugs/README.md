@@ -32,6 +32,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lost command, a stall and a freeze in one stop took it past 300 ms](lost-command-spends-time-p3-lacks.md) | fixed |
 | [A pause left a false fault of the base that only a person could clear](pause-latches-false-overrun.md) | fixed |
 | [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A pressed local stop hid a keeper's fault](local-stop-hides-keepers-fault.md) | fixed |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
 | [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
 | [A robot whose address changed never heard its UDP keeper again](udp-keeper-lost-with-own-address.md) | fixed |
@@ -700,6 +701,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
 | [Noise hid a frozen position, and areas never looked for one](jitter-hides-frozen-position.md) | fixed |
 | [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [On ROS, a task's end was reported before it was saved](cancelled-told-before-it-is-saved.md) | fixed |
 | [On ROS, the robot's software could not end an order's task](ros-cannot-end-orders-task.md) | fixed |
 | [On a slow edge, a turning robot's sides went three times too fast](edge-limit-ignores-turns.md) | fixed |
 | [One `without` could outlast a restart](first-waiver-outlasts-restart.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -750,6 +752,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`lift` and `list` believed the first relay to answer](lift-believes-first-cut-off-relay.md) | fixed |
 | [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |
 | [`repeat` took a site that had the order for done](repeat-confirms-order-on-one-disk.md) | fixed |
+| [`safetyState` was clear under a pressed stop](safety-state-is-always-clear.md) | fixed |
 
 ## Pacing
 

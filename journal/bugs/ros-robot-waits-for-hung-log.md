@@ -10,4 +10,4 @@ Area: orders. Status: fixed.
 
 **Fix.** It waits for the disk as long as the library does, and then exits. The list waits for the log.
 
-**Test.** `test_a_hung_log_keeps_a_done_from_the_list_but_not_the_robot_from_exiting`.
+**Test.** `test_a_hung_disk_holds_back_the_ends_of_tasks_but_not_the_exit`.

@@ -87,6 +87,7 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
           [this](const std::string& json) {
             if (session()) session()->answers.say(json);
           },
+          [this] { tell_list_soon(); },
           [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }),
       connection_(loop, config_.ros, orders_, voice,
                   {std::bind_front(&Bridge::on_open, this), [this] { base_.set_writer(nullptr); },
@@ -120,6 +121,7 @@ void Bridge::finish() {
   if (std::exchange(finished_, true)) return;
   base_.finish();
   dispatch_.catch_up();
+  if (!dispatch_.tell_saved()) robot_.save_restraints();
   tell_list();
   if (session()) session()->status.flush(kLastStatusWait);
 }
@@ -243,7 +245,7 @@ void Bridge::tell_list_soon() {
 
 void Bridge::tell_list() {
   list_is_due_ = false;
-  if (robot_.tasks().any_awaits_log()) return tell_list_soon();
+  if (!dispatch_.tell_saved() || robot_.tasks().any_awaits_log()) return tell_list_soon();
   if (session()) session()->list.say(dispatch_.list());
 }
 

@@ -146,12 +146,13 @@ std::string_view word_for(TaskState state) {
 }  // namespace
 
 Dispatch::Dispatch(host::DeployedRobot& robot, Orders& orders, Publish status, Publish answers,
-                   io::Warn warn)
+                   std::function<void()> on_untold, io::Warn warn)
     : robot_(robot),
       orders_(orders),
       boot_(fmt::format("{:016x}", static_cast<std::uint64_t>(robot.boot()))),
       status_(std::move(status)),
       answers_(std::move(answers)),
+      on_untold_(std::move(on_untold)),
       warn_(std::move(warn)) {}
 
 // No task may follow one from before the fleet manager's order.
@@ -335,15 +336,16 @@ void Dispatch::on_task_end(const TaskStatus& status) {
   if (is_fleets(status)) return tell(status.name, {status.id, status.state, status.reason});
   const auto id = ids_.find(status.id);
   if (id == ids_.end()) return;
-  tell(id->second, {status.id, status.state, status.reason});
   // Every instruction has the same id, and nobody can ask after it.
   if (const auto known = known_.find(id->second); known != known_.end()) {
     known->second.state = status.state;
     known->second.why = status.reason;
     if (!known->second.parks && status.state != TaskState::kDropped) {
       orders_.on_task_end(known->second.route);
+      last_end_ = robot_.restraints().ask_for_receipt();
     }
   }
+  tell(id->second, {status.id, status.state, status.reason});
   ended_.push_back(status.id);
   if (ended_.size() <= host::Tasks::kEndsRemembered) return;
   known_.erase(ids_.extract(ended_.front()).mapped());
@@ -418,8 +420,17 @@ void Dispatch::tell(const std::string& id, const Known& task) {
 }
 
 void Dispatch::publish(const Json& status) {
-  told_.push_back(dump(status));
-  status_(told_.back());
+  untold_.push_back({last_end_, dump(status)});
+  if (!tell_saved()) on_untold_();
+}
+
+bool Dispatch::tell_saved() {
+  while (!untold_.empty() && robot_.restraints().has_saved(untold_.front().first)) {
+    told_.push_back(std::move(untold_.front().second));
+    untold_.pop_front();
+    status_(told_.back());
+  }
+  return untold_.empty();
 }
 
 }  // namespace leash::ros

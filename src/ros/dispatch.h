@@ -25,8 +25,9 @@ class Dispatch {
   // A latched subscriber that comes late is given this many statuses.
   static constexpr int kStatusesKept = 256;
 
+  // After `on_untold`, call tell_saved() until that is true.
   Dispatch(host::DeployedRobot& robot, Orders& orders, Publish status, Publish answers,
-           io::Warn warn);
+           std::function<void()> on_untold, io::Warn warn);
 
   // A task with an empty id, if it is an order.
   void on_instruction(const Origin& origin, const std::string& text);
@@ -37,6 +38,9 @@ class Dispatch {
   void on_task_end(const TaskStatus& status);
   // Tells the ends that on_task_end() has not been given yet.
   void catch_up();
+
+  // Sends the statuses that waited for the disk. False if some still wait.
+  bool tell_saved();
 
   // The current task and the queue.
   [[nodiscard]] std::string list() const;
@@ -73,9 +77,15 @@ class Dispatch {
   const std::string boot_;
   Publish status_;
   Publish answers_;
+  std::function<void()> on_untold_;
   io::Warn warn_;
   std::optional<std::string> last_id_;  // Of the route.
   std::uint64_t orders_seen_ = 0;       // As in host::Task, when the last message came.
+  // After a restart that knew of no end, a repeat would start the task again. So an end's status,
+  // and those after it, wait for the disk.
+  host::Restraints::Receipt last_end_ = 0;
+  boost::circular_buffer_space_optimized<std::pair<host::Restraints::Receipt, std::string>> untold_{
+      2 * host::Tasks::kEndsRemembered};
   boost::circular_buffer<std::string> told_{kStatusesKept};
   // Every task that is open, and the last that have ended, for a dispatcher that asks again.
   std::map<std::string, Known> known_;

@@ -93,12 +93,13 @@ bool says_broken(std::string_view text) {
 Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts) {
   const Battery battery = facts.battery();
   const double charge = battery.percent.value_or(settings_.battery_percent);
-  // Leash knows nothing of the robot's safety system. Its own stops are among the errors.
+  // Of the robot's safety system, Leash knows only the local stop, which ends with its cause.
+  const char* stop = facts.halt && facts.halt->type == "local_stop" ? "AUTOACK" : "NONE";
   Json state{{"driving", !facts.rested_at},
              {"paused", vehicle.is_paused()},
              {"operatingMode", vehicle.is_manual() ? "MANUAL" : "AUTOMATIC"},
              {"batteryState", {{"batteryCharge", charge}, {"charging", battery.charging}}},
-             {"safetyState", {{"eStop", "NONE"}, {"fieldViolation", false}}}};
+             {"safetyState", {{"eStop", stop}, {"fieldViolation", false}}}};
   for (const char* list : {"nodeStates", "edgeStates", "actionStates", "errors", "information"}) {
     state[list] = Json::array();
   }

@@ -705,6 +705,13 @@ TEST_F(VehicleTest, ABaseThatIsToldToStandButReportsNoRestIsAnError) {
   EXPECT_EQ(errors(), "");
 }
 
+TEST_F(VehicleTest, TheSafetyStateIsNotClearUnderALocalStop) {
+  EXPECT_EQ(state["safetyState"]["eStop"], "NONE");
+  facts.halt = {"local_stop"};
+  wait();
+  EXPECT_EQ(state["safetyState"]["eStop"], "AUTOACK");
+}
+
 TEST_F(VehicleTest, ABatterysReadingLapses) {
   facts.last_battery = {facts.now, 90, true};
   wait_for(59s);

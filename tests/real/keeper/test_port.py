@@ -53,3 +53,14 @@ def test_a_udp_keeper_is_reached_from_a_new_address(make_site):
     for verb, last in ("del", 2), ("add", 3):
         run(*board, "ip", "address", verb, f"10.200.0.{last}/24", "dev", "cable")
     assert commands_come(firmware)
+
+
+def test_the_log_has_a_keepers_silence_even_under_a_local_stop(site):
+    firmware = Firmware(site)
+    robot = site.robot(task="", setup=SETUP, rest=firmware.config)
+    assert commands_come(firmware)
+    robot.do("robot.set_local_stop(True)")
+    assert commands_come(firmware)
+    firmware.up = lambda _: []
+    assert wait_for(lambda: "keeper" in site.leash("log", "show", robot.log).stdout.partition(
+        "local stop")[2], 30)

@@ -2,7 +2,7 @@
 from time import sleep
 
 from rig import ROOT, Kserve, run, steady, wait_for
-from rig.ros import STOP, RosRobot
+from rig.ros import STATUS, STOP, RosRobot
 
 
 def halts_for(robot, code):
@@ -20,7 +20,7 @@ def test_only_a_pressed_stop_is_called_a_local_stop(site):
     assert halts_for(robot, "local_stop")
 
 
-def test_a_hung_log_keeps_a_done_from_the_list_but_not_the_robot_from_exiting(site, monkeypatch):
+def test_a_hung_disk_holds_back_the_ends_of_tasks_but_not_the_exit(site, monkeypatch):
     def policy(_):
         sleep(0.05)
         if done := (site.folder / "arrived").exists():
@@ -34,8 +34,17 @@ def test_a_hung_log_keeps_a_done_from_the_list_but_not_the_robot_from_exiting(si
     with monkeypatch.context() as changed:
         changed.setenv("LD_PRELOAD", "./card.so")
         robot.start()
-    robot.stop_node(), robot.instruct()
+    robot.stop_node()
     lists = robot.node().listen("/leash/task_list")
+    robot.once("/leash/task", '{"id": "a", "instruction": "go"}')
+    assert robot.drives(60)
+    hung = site.write("hung", "")
+    robot.once("/leash/task", '{"id": "a", "cancel": true}')
+    assert "cancelled" not in str(robot.base.heard(STATUS))
+    hung.unlink()
+    assert wait_for(lambda: "cancelled" in str(robot.base.heard(STATUS)), 30)
+
+    robot.instruct()
     assert robot.drives(60)
     site.write("arrived", "")
     assert halts_for(robot, "log_stalled")

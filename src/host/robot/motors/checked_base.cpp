@@ -38,6 +38,7 @@ guard::Senses CheckedBase::sense() {
   senses.local_stop |= restraints.awaits_stop_node;
   const bool overran = overran_.is_set();
   log::Reasons stops = senses.local_stop ? log::as_set(base_.stop_reason()) : 0;
+  stops |= log::as_set(base_.other_reason());
   if (overran) stops |= log::as_set(log::Hindrance::BASE_OVERRAN);
   if (stops_slowly_.is_set()) stops |= log::as_set(log::Hindrance::BASE_STOPS_SLOWLY);
   if (restraints.stopped) stops |= log::as_set(log::Hindrance::LOCAL_STOP);

@@ -19,6 +19,8 @@ class MotorBase {
   [[nodiscard]] virtual log::Hindrance::Reason stop_reason() const {
     return log::Hindrance::LOCAL_STOP;
   }
+  // A second reason that the last sense() found, such as a keeper's behind a pressed stop.
+  [[nodiscard]] virtual log::Hindrance::Reason other_reason() const { return log::Hindrance::NONE; }
   // At most once a tick, and once more before it if the base `takes_renewals`.
   virtual void send(const guard::Command& command) = 0;
   // For a base whose send() only hands the command to another thread: when the last one really
