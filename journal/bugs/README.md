@@ -630,6 +630,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that only passed a held area stayed held](passing-robot-is-held-outside-area.md) | fixed |
 | [A robot that started 0.1 m outside a held area drove, unless it had saved the order](new-robot-near-area-is-not-kept.md) | fixed |
+| [A robot that was moved during a pause picked away from its node](paused-robot-picks-away-from-node.md) | fixed |
 | [A robot that was parked at the end of its base drove off at the next update](update-drives-parked-robot.md) | fixed |
 | [A robot whose program changed directory saved no orders](chdir-loses-robots-orders.md) | fixed |
 | [A robot whose task changed often took three times its share](changing-task-takes-extra-share.md) | fixed |
@@ -695,6 +696,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Control characters beyond ASCII reached the model](unicode-control-reaches-model.md) | fixed |
 | [Ctrl-C hid an order, or was ignored](interrupted-wait-hides-the-order.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
+| [Each new order drove 2 m further on a frozen position](each-new-order-drives-frozen-robot.md) | fixed |
 | [Frames that were too large were called a silent camera](large-frame-called-silent-camera.md) | fixed |
 | [Just after a start, `halt()` hid a saved fault](halt-is-none-at-start.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |

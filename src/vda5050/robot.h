@@ -13,6 +13,8 @@ namespace leash::vda5050 {
 
 inline constexpr Duration kPoseLasts = 2s;
 inline constexpr Duration kBatteryLasts = 60s;
+// Some localisers give a new position only every few decimetres.
+inline constexpr double kMostUnseenM = 2;
 
 struct Pose {
   Instant seen;
@@ -68,8 +70,8 @@ class Robot {
   virtual void set_pause(bool paused) = 0;
   virtual void set_limit(const Edge& edge) = 0;
   // What the next boot's Replays are to load.
-  virtual void save_replays(std::string text) = 0;
-  // A restart would find what set_pause() and save_replays() were last given.
+  virtual void save_replays(std::string text, bool awaited) = 0;
+  // A restart would find what set_pause() was last given, and all replays that were `awaited`.
   virtual bool has_saved() = 0;
   virtual void warn(const std::string& sentence) = 0;
 };

@@ -21,8 +21,6 @@ namespace {
 constexpr Duration kReaction = 500ms;
 // A model's `done` may come a braking distance short of the node.
 constexpr Duration kRollOut = 1s;
-// Some localisers give a new position only every few decimetres.
-constexpr double kMostUnseenM = 2;
 
 double distance(const auto& a, const auto& b) { return std::hypot(a.x - b.x, a.y - b.y); }
 
@@ -127,6 +125,10 @@ double Route::roams_within_m(const Node& node) const {
   return std::max(starts_within_m(node), settings_.max_detour_m + node.within_m);
 }
 
+bool Route::is_frozen(const Facts& facts, const Node& goal) const {
+  return facts.unseen_m > std::min(kMostUnseenM, roams_within_m(goal));
+}
+
 // A robot that has braked past its last node goes back only if it has something to do there.
 bool Route::has_reached(const Node& first, const Pose& pose) const {
   const bool is_passed = first.id == last_.id && first.actions.empty();
@@ -141,6 +143,11 @@ std::optional<Problem> Route::check_start(const Order& order, const Facts& facts
   const Pose* pose = facts.pose();
   if (pose == nullptr) return order.problem("noRouteError", "the robot's position is not known");
   const Node& first = order.nodes[0];
+  if (is_frozen(facts, first)) {
+    return order.problem("noRouteError",
+                         "the robot's position is frozen; mend its localiser, or if it was only "
+                         "blocked, move it by half a metre");
+  }
   const bool is_update = order.id == order_.id;
   const double allowed = is_update ? roams_within_m(last_) : starts_within_m(first);
   const double away_m = distance(*pose, is_update ? last_ : first);
@@ -171,7 +178,6 @@ void Route::take(Order order, const Facts& facts) {
       ahead_.push_back(std::move(nodes[0]));
     }
     ended_.clear();
-    unseen_before_m_ = facts.unseen_m;
     cancelled_ = false;
   } else {
     ahead_.resize(released());
@@ -209,9 +215,12 @@ void Route::clear_if_cancelled() {
   robot_.set_limit({});
 }
 
-bool Route::advance(const Facts& facts) {
+bool Route::advance(const Facts& facts, bool paused) {
   rested_at_ = facts.rested_at.value_or(rested_at_);
-  unseen_before_m_ = std::min(unseen_before_m_, facts.unseen_m);
+  if (const Pose* pose = facts.pose()) {
+    gave_way_ |= step_ == Step::kActing && held_at_ && distance(*held_at_, *pose) > braking_m();
+    held_at_ = paused || facts.halt ? held_at_.value_or(*pose) : std::optional<Pose>();
+  }
   if (cancelled_) {
     if (robot_.has_tasks()) robot_.set_limit({});
     before_ = facts.last_pose.value_or(Pose{});
@@ -250,7 +259,8 @@ bool Route::end_step(const Facts& facts) {
   const Pose& pose = *facts.pose();
   const double away_m = distance(pose, goal());
   if (std::exchange(gave_way_, false) && acts && away_m > last_.within_m + braking_m()) {
-    return give_up(fmt::format("another task left the robot {:.2f} m from the node", away_m));
+    return give_up(
+        fmt::format("another task, or a push, left the robot {:.2f} m from the node", away_m));
   }
   if (!acts && traverse(pose)) return true;
   if (const std::optional<double> off_m = strays_m(pose)) {
@@ -258,12 +268,11 @@ bool Route::end_step(const Facts& facts) {
         "the robot is {:.2f} m off the way to {}, which is more than max_detour_m allows", *off_m,
         in_quotes(goal().id)));
   }
-  const double unseen_m = facts.unseen_m - unseen_before_m_;
-  if (unseen_m > std::min(kMostUnseenM, roams_within_m(goal()))) {
+  if (is_frozen(facts, goal())) {
     return give_up(
         fmt::format("the robot was driven {:.1f} m, but its position has hardly changed; check its "
                     "localiser and its wheels",
-                    unseen_m));
+                    facts.unseen_m));
   }
   if (done) give_up_at_ = std::min(give_up_at_, facts.now + kRollOut);
   if (pose.seen < give_up_at_) return false;
@@ -331,6 +340,7 @@ bool Route::begin_step(const Facts& facts, bool was_idle) {
   }
   step_ = acts ? Step::kActing : Step::kDriving;
   give_up_at_ = kNever;
+  if (held_at_) held_at_ = facts.last_pose;
   robot_.set_limit(slowest_edge(facts));
   const std::string& id = acts ? last_.actions.front().id : ahead_.front().id;
   task_ = robot_.follow(task_name(order_.id, id),

@@ -35,7 +35,7 @@ class Route {
   void cancel();
   void clear_if_cancelled();
   // True if anything below has changed.
-  bool advance(const Facts& facts);
+  bool advance(const Facts& facts, bool paused);
 
   // It has nodes or actions left, released or not, or is at a dead end.
   [[nodiscard]] bool is_active() const {
@@ -69,6 +69,7 @@ class Route {
   [[nodiscard]] std::optional<double> strays_m(const Pose& pose) const;
   // Of the step that is under way.
   [[nodiscard]] const Node& goal() const { return step_ == Step::kActing ? last_ : ahead_.front(); }
+  [[nodiscard]] bool is_frozen(const Facts& facts, const Node& goal) const;
   bool end_step(const Facts& facts);
   bool traverse(const Pose& pose);
   bool begin_step(const Facts& facts, bool was_idle);
@@ -89,8 +90,8 @@ class Route {
   Instant give_up_at_ = kNever;  // Once the task is done, but the node is not reached.
   Pose before_;                  // At the last call of advance().
   Instant rested_at_;
-  double unseen_before_m_ = 0;    // What Facts::unseen_m has from before this order.
-  bool gave_way_ = false;         // To a task of the robot's own, since its place was last checked.
+  std::optional<Pose> held_at_;   // Where the present pause or halt found the robot.
+  bool gave_way_ = false;         // To another task or a push, since its place was last checked.
   std::deque<Traversed> behind_;  // Edges with a limit, whose last node the robot is still near.
   std::vector<Action> joining_;   // All that the last released node was ever given.
   std::string dead_end_;

@@ -52,8 +52,8 @@ const char* Vehicle::why_old(WallTime now, std::string_view topic, std::string_v
                    : nullptr;
 }
 
-void Vehicle::save_replays() {
-  robot_.save_replays(replays_.save());
+void Vehicle::save_replays(bool awaited) {
+  robot_.save_replays(replays_.save(), awaited);
   replays_changed_ = false;
 }
 
@@ -79,7 +79,9 @@ void Vehicle::on_order(const Facts& facts, std::string_view text, Delivery deliv
     std::erase_if(instant_, [](const auto& one) { return one.told; });
   }
   for (Refusal& one : refusals_) one.outdated = true;
-  save_replays();
+  // Otherwise quick updates could keep an action or a pause waiting for a slow disk.
+  save_replays(std::ranges::any_of(
+      order->nodes, [](const Node& node) { return node.released && !node.actions.empty(); }));
   route_.take(*std::move(order), facts);
 }
 
@@ -168,7 +170,7 @@ void Vehicle::refuse(Problem problem) {
 }
 
 Vehicle::Due Vehicle::step(const Facts& facts) {
-  if (route_.advance(facts)) {
+  if (route_.advance(facts, paused_)) {
     due_.state = true;
     if (const auto dead_end = route_.dead_end()) robot_.warn(dead_end->description);
   }
@@ -214,6 +216,8 @@ std::vector<Problem> Vehicle::problems(const Facts& facts) const {
   if (facts.pose() == nullptr) {
     add({"positionUnknown",
          "the last frame is old, or its state does not begin with x, y and yaw"});
+  } else if (facts.unseen_m > kMostUnseenM && !route_.dead_end()) {
+    add({"positionUnknown", "the position has not followed the robot's commands"});
   }
   return all;
 }

@@ -44,7 +44,7 @@ class Vehicle {
   // publish now.
   Due step(const Facts& facts);
   // For the end. Until then, the vehicle calls it.
-  void save_replays();
+  void save_replays(bool awaited = false);
 
   [[nodiscard]] const Route& route() const { return route_; }
   [[nodiscard]] bool is_paused() const { return paused_; }

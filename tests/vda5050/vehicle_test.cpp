@@ -712,6 +712,21 @@ TEST_F(VehicleTest, TheSafetyStateIsNotClearUnderALocalStop) {
   EXPECT_EQ(state["safetyState"]["eStop"], "AUTOACK");
 }
 
+TEST_F(VehicleTest, AnActionGoesOnAfterAPauseOnlyIfNothingTookTheRobotFromItsNode) {
+  Json order = line("a", 0, 0, 0, 0);
+  order["nodes"][0]["actions"] += pick("p");
+  send(order);
+  move_to(1.5);  // By the action itself.
+  for (const double x : {1.7, -1.8}) {
+    EXPECT_THAT(task(), HasSubstr("pick"));
+    send(instant("startPause", fmt::format("start {}", x)));
+    move_to(x);
+    send(instant("stopPause", fmt::format("stop {}", x)));
+  }
+  EXPECT_EQ(task(), "");
+  EXPECT_EQ(errors(), "orderStuck");
+}
+
 TEST_F(VehicleTest, ABatterysReadingLapses) {
   facts.last_battery = {facts.now, 90, true};
   wait_for(59s);

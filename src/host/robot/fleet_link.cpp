@@ -193,9 +193,9 @@ class FleetLink::Running final : vda5050::Robot {
         [&](orders::Set& set) { paused ? set.keep(fleet_pause(), true) : end_fleet_pause(set); });
     receipt_ = robot_.restraints().ask_for_receipt();
   }
-  void save_replays(std::string text) override {
+  void save_replays(std::string text, bool awaited) override {
     robot_.restraints().set_note(kReplaysFile, std::move(text));
-    receipt_ = robot_.restraints().ask_for_receipt();
+    if (awaited) receipt_ = robot_.restraints().ask_for_receipt();
   }
   bool has_saved() override { return robot_.restraints().has_saved(receipt_); }
 
