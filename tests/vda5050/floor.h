@@ -114,7 +114,7 @@ struct Floor : Robot {
   std::optional<std::string> why_order_is_over() override { return tasks.fleet_orders().over; }
   TaskStatus status(TaskId id) override { return tasks.status(id); }
   bool awaits_log(TaskId id) override { return tasks.awaits_log(id); }
-  void save_replays(std::string text) override { replays = text; }
+  void save_replays(std::string text, bool /*awaited*/) override { replays = text; }
   bool has_saved() override { return disk_works; }
   bool has_tasks() override { return !task().empty(); }
   void set_pause(bool on) override { paused = on; }

@@ -531,6 +531,9 @@ TEST_F(VehicleTest, APositionThatIsFrozenEndsTheOrder) {
   EXPECT_EQ(errors(), "orderStuck");
   send(instant("cancelOrder", "c"));
   send(line("b", 0, 0, 1, 2));
+  EXPECT_EQ(errors(), "noRouteError positionUnknown");
+  facts.unseen_m = 0;
+  send(line("b", 0, 0, 1, 2));
   wait();
   EXPECT_NE(task(), "");
 }
