@@ -115,7 +115,8 @@ Result<> ImageRing::open_file() {
 
 Result<std::uint64_t> scan_images(io::Disk& disk, const std::string& file,
                                   const std::function<void(const Image&, std::uint64_t)>& take) {
-  const bool grows = disk.being_written(file);
+  const std::optional<std::uint64_t> bytes_before = TRY(disk.size_of(file));
+  const bool is_open = disk.being_written(file);
   BlockScanner scanner(disk, file, 0);
   Image image;
   Result<> intact;
@@ -139,6 +140,7 @@ Result<std::uint64_t> scan_images(io::Disk& disk, const std::string& file,
   const std::optional<std::uint64_t> bytes = TRY(disk.size_of(file));
   if (!bytes) return 0;
   if (!next) return fail("damage in {}: {}", file, next.error().message);
+  const bool grows = is_open || bytes != bytes_before;
   if (!grows && last_end > end && last_end + 1 == *bytes) damaged_until(*bytes);
   return intact.map([&] { return grows ? 0 : *bytes - std::min(*bytes, end + 1); });
 }
