@@ -53,8 +53,9 @@ class Search {
 
  private:
   // True if a log is in or under it, or may be. A robot's folder is also its user's home, so of
-  // what lies `in_log`, only further logs count.
+  // what lies `in_log`, only further logs count, and hidden folders are that user's own.
   bool visit(const fs::path& path, bool in_log) try {
+    if (in_log && path.filename().string().starts_with('.')) return false;
     // A link that leads nowhere throws, as it may stand for a robot.
     if (is_never_a_log(path) || !is_directory(canonical(path))) {
       if (!in_log) found.others.push_back(path);
@@ -82,8 +83,8 @@ class Search {
     }
     return false;
   } catch (const fs::filesystem_error& error) {
-    if (!in_log) found.unreadable.push_back(io::cannot("read", path, error.code()).value());
-    return !in_log;
+    found.unreadable.push_back(io::cannot("read", path, error.code()).value());
+    return true;
   }
 
   static bool leads_nowhere(const fs::directory_entry& entry) {

@@ -108,6 +108,16 @@ TEST_F(Folders, AnArchiveIsReadThroughLinksAndBesideItsNotes) {
   EXPECT_THAT(test::text_of("all.csv"), HasSubstr(",0000000000000004,"));
 }
 
+TEST_F(Folders, AStraySegmentHidesNoSiteThatCannotBeRead) {
+  drive("archive", 1);
+  fs::create_directory("archive/.ros");
+  fs::create_directory_symlink("gone", "archive/.ros/latest");
+  EXPECT_THAT(run("log verify archive"), says("is intact", 0));
+  fs::create_directory_symlink("../unmounted", "archive/york");
+  for (const char* command : {"log verify archive", "audit archive"})
+    EXPECT_THAT(run(command), says("cannot read archive/york", 2));
+}
+
 TEST_F(Folders, OneThatLostAllItsSegmentsIsALossAndCostsTheOthersNothing) {
   drive("archive/busy", 1);
   put_clip("archive/busy", 1, closed(block_at(1s, "marked: bumper")));
