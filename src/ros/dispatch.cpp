@@ -190,7 +190,10 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   const RouteStart route = start || before == known_.end()
                                ? RouteStart{origin.publisher, start.value_or(0)}
                                : before->second.route;
-  const Result<> fresh = orders_.on_task(origin, start, {replaces_in(message), parks});
+  const bool gives = message.contains("instruction");
+  const Result<> fresh =
+      orders_.on_task(origin, start, {is_new && gives ? replaces_in(message) : "", parks});
+  if (!is_new && gives) orders_.on_repeat(origin, known_[id].route);
   const bool is_old = !fresh;
   const bool overtaken = is_old && !parks;
   bool replaces = !overtaken && may_replace_all(id, message);
@@ -327,6 +330,7 @@ Result<> Dispatch::add(host::Task task, Add how) {
   if (status.state == TaskState::kRefused) return fail("{}", status.reason);
   if (!urgent || !last_id_) last_id_ = id;
   ids_[status.id] = id;
+  if (id.empty()) last_instruction_ = status.id;
   if (!id.empty()) known_[id] = {.in_robot = status.id, .parks = parks};
   if (!parks) tell(id, {status.id});
   return {};
@@ -336,6 +340,9 @@ void Dispatch::on_task_end(const TaskStatus& status) {
   if (is_fleets(status)) return tell(status.name, {status.id, status.state, status.reason});
   const auto id = ids_.find(status.id);
   if (id == ids_.end()) return;
+  if (status.id == last_instruction_ && status.state != TaskState::kDropped) {
+    orders_.on_instruction_end();
+  }
   // Every instruction has the same id, and nobody can ask after it.
   if (const auto known = known_.find(id->second); known != known_.end()) {
     known->second.state = status.state;

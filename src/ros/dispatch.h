@@ -80,7 +80,8 @@ class Dispatch {
   std::function<void()> on_untold_;
   io::Warn warn_;
   std::optional<std::string> last_id_;  // Of the route.
-  std::uint64_t orders_seen_ = 0;       // As in host::Task, when the last message came.
+  TaskId last_instruction_{};
+  std::uint64_t orders_seen_ = 0;  // As in host::Task, when the last message came.
   // After a restart that knew of no end, a repeat would start the task again. So an end's status,
   // and those after it, wait for the disk.
   host::Restraints::Receipt last_end_ = 0;

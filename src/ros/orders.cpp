@@ -39,6 +39,7 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
     rules_.emplace(clock.now(), set, settings.stops, io::kernel_boot());
     read_clocks();
     read = rules_->inherit(marked, note);
+    if (robot.had_saved_pin()) rules_->leave_pin_to_robot();
   });
   if (!read) {
     voice_.warn(fmt::format("{} cannot be read, which counts as a stop: {}", kNoteFile,
@@ -218,6 +219,14 @@ Result<> Orders::on_task(const Origin& origin, std::optional<Word> start, Rules:
 
 void Orders::on_effect(const Origin& origin, ChoiceTopic::Effect effect) {
   obey([&](Instant now) { rules_->on_effect(now, origin, effect); });
+}
+
+void Orders::on_repeat(const Origin& origin, const RouteStart& route) {
+  obey([&](Instant) { rules_->on_repeat(origin, route); });
+}
+
+void Orders::on_instruction_end() {
+  obey([&](Instant) { rules_->on_instruction_end(); });
 }
 
 void Orders::on_task_end(const RouteStart& route) {

@@ -45,6 +45,8 @@ class Orders {
   bool on_instruction(const Origin& origin, std::string_view text);
   Result<> on_task(const Origin& origin, std::optional<Word> start, Rules::Claim claim);
   void on_effect(const Origin& origin, ChoiceTopic::Effect effect);
+  void on_repeat(const Origin& origin, const RouteStart& route);
+  void on_instruction_end();
   void on_task_end(const RouteStart& route);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json,
                                     const std::string& replaces);

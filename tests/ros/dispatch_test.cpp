@@ -331,6 +331,95 @@ TEST_F(DispatchBridgeTest, ARouteThatIsRepeatedRunsNoCancelledTaskAfterARestart)
   EXPECT_TRUE(lists_in_order({}));
 }
 
+TEST_F(DispatchBridgeTest, ASecondPublishersRepeatStartsNoEndedTaskAfterARestart) {
+  const std::string task = R"({"id": "19", "instruction": "to dock 2"})";
+  const auto told = [&](const char* state) {
+    return std::ranges::count_if(statuses.all(), [&](const nlohmann::json& status) {
+      return status["id"] == "19" && status["state"] == state;
+    });
+  };
+  begin();
+  give(task);
+  ASSERT_TRUE(reaches(0.5));
+  test::Peer successor(domain());
+  const auto repeats_until = [&](const char* state) {
+    return eventually([&] {
+      successor.text(topic("leash/task"), task, Offer::kReliable);
+      return told(state) > 3;
+    });
+  };
+  ASSERT_TRUE(repeats_until("accepted"));
+  give(R"({"id": "19", "cancel": true})");
+  ASSERT_TRUE(becomes("19", "cancelled"));
+  finish();
+  start();
+  EXPECT_TRUE(repeats_until("refused"));
+}
+
+TEST_F(DispatchBridgeTest, AnEndIsToldOnlyOnceARestartWouldKnowOfIt) {
+  begin();
+  give(R"({"id": "b", "instruction": "to dock 2"})");
+  ASSERT_TRUE(reaches(0.5));
+  const std::filesystem::path note = site.folder() / "log/ros_publishers.json";
+  ASSERT_TRUE(eventually([&] {
+    std::error_code rewritten;
+    return remove(note) && create_directory(note, rewritten);
+  }));
+  give(R"({"id": "b", "cancel": true})");
+  ASSERT_TRUE(says("a restart now would forget") && lists_in_order({}) && reaches(0));
+  EXPECT_FALSE(has("b", "cancelled"));
+  remove(note);
+  EXPECT_TRUE(becomes("b", "cancelled"));
+}
+
+TEST_F(DispatchBridgeTest, AQueuedTaskWithAnOlderIdIsRefused) {
+  begin();
+  EXPECT_THAT(
+      refusal_of(R"({"id": "b", "after": "park", "replaces": "0-1.0", "instruction": "go"})"),
+      HasSubstr("tasks_id"));
+}
+
+TEST_F(DispatchBridgeTest, ARepeatStartsNoFinishedInstructionAfterARestart) {
+  const auto repeat = [&] {
+    peer.text(topic("leash/instruction"), "arrive", Offer::kReliable);
+    return true;
+  };
+  const auto starts = [&] {
+    return std::ranges::count_if(statuses.all(), [](const nlohmann::json& status) {
+      return status.value("id", "").empty() && status["state"] == "accepted";
+    });
+  };
+  begin();
+  ASSERT_TRUE(eventually([&] { return repeat() && has("", "done") && has_caught_up(); }));
+  finish();
+  const auto before = starts();
+  start();
+  ASSERT_TRUE(eventually([&] { return repeat() && has_caught_up(); }));
+  EXPECT_EQ(starts(), before);
+}
+
+TEST_F(DispatchBridgeTest, APinThatANewConfigHasEndedDoesNotComeBack) {
+  const auto is_saved = [&](const std::string& version) {
+    std::string saved;
+    std::ifstream(site.folder() / "log/model_pin") >> std::quoted(saved);
+    return saved == version;
+  };
+  start_all();
+  peer.text(topic("leash/model"), R"({"version": "v1"})", Offer::kLatched);
+  ASSERT_TRUE(eventually([&] { return is_saved("v1") && has_caught_up(); }));
+  {
+    test::Peer person(domain());
+    person.text(topic("leash/model"), R"({"version": "canary"})", Offer::kLatched);
+    ASSERT_TRUE(eventually([&] { return is_saved("canary"); }));
+  }
+  finish();
+  root_keys += "model_version = \"v1\"\n";
+  start();
+  ASSERT_TRUE(eventually([&] { return has_caught_up(); }));
+  finish();
+  EXPECT_TRUE(is_saved("v1"));
+}
+
 TEST_F(DispatchBridgeTest, ARefusalThatParksSaysSo) {
   begin();
   EXPECT_THAT(refusal_of(R"({"id": "b", "first": true, "instruction": ""})"),

@@ -53,6 +53,34 @@ TEST_F(GiversTest, AnOlderIdIsRefusedFromTheRobotsOwnComputerToo) {
   EXPECT_EQ(rules.on_pin(now, live(kOther), "v3", state()["model_id"]).pin, "v3");
 }
 
+TEST_F(GiversTest, AnotherComputerMustNameAPinThatHasOutlastedARestart) {
+  rules.on_pin(now, live(kPerson), "v1");
+  restart();
+  after(1min);
+  EXPECT_TRUE(rules.on_pin(now, remote(kNode), "v2").passed_over);
+  EXPECT_EQ(rules.on_pin(now, remote(kNode), "v3", state()["model_id"]).pin, "v3");
+}
+
+TEST_F(GiversTest, ARefusedPinCostsNoGoodOneWhicheverComesFirst) {
+  for (const std::string good : {"first", "last"}) {
+    const Origin own = live(kNode);
+    const Origin typo = live(kPerson);
+    if (good == "last") rules.on_refused_pin(now, typo, "typo");
+    rules.on_pin(now, own, good);
+    if (good == "first") rules.on_refused_pin(now, typo, "typo");
+    EXPECT_EQ(nlohmann::json::parse(rules.take_note(now).value_or("{}"))["pin"], good);
+  }
+}
+
+TEST_F(GiversTest, AReleaseWithOneWrongIdSaysWhatItHasLifted) {
+  rules.on_hold(now, live(kNode), true);
+  const std::string release = release_of("software");
+  const Result<Release> outcome = rules.on_release(now, live(kPerson), release + " 00000000-1");
+  EXPECT_FALSE(held());
+  ASSERT_FALSE(outcome);
+  EXPECT_TRUE(outcome.error().message.ends_with("still lifted" + release.substr(4)));
+}
+
 TEST_F(GiversTest, ATaskThatHasEndedDoesNotStartAgainAfterARestart) {
   ASSERT_TRUE(starts(live(kDispatcher), 17));
   rules.on_task_end({kDispatcher, 17});

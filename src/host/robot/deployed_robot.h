@@ -101,6 +101,7 @@ class DeployedRobot {
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
   [[nodiscard]] CheckedBase& base() { return base_; }
+  [[nodiscard]] bool had_saved_pin() const { return saved_pin_.was_there(); }
   [[nodiscard]] Restraints& restraints() { return restraints_; }
 
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.

@@ -21,6 +21,7 @@ SavedPin::SavedPin(Restraints& restraints, robot::Pin configured, const io::Warn
   std::istringstream words(text.value_or(""));
   words >> std::quoted(pin.version) >> std::quoted(pin.fallback) >>
       std::quoted(then_configured.version) >> std::quoted(then_configured.fallback);
+  was_there_ = !words.fail();
   if (!words) {
     at_start_ = {"(the saved pin cannot be read)"};
   } else if (then_configured == configured_ && !pin.version.empty()) {

@@ -22,6 +22,7 @@ nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
                      {"standing", publisher.standing},
                      {"since", times.save(publisher.stands_since)},
                      {"repeats", publisher.repeats},
+                     {"fulfilled", publisher.fulfilled},
                      {"messages", publisher.sequence.save(times)}});
     for (const Start& start : publisher.starts) {
       saved.back()["starts"].push_back({start.word, start.given.save(times), start.overtaken});
@@ -37,6 +38,7 @@ void OrderTopic::load_publishers(const nlohmann::json& saved, const SavedTimes& 
                  .standing = entry.at("standing"),
                  .inherited = true,
                  .repeats = entry.at("repeats"),
+                 .fulfilled = entry.value("fulfilled", false),
                  .stands_since = times.load_latest(entry.at("since"))};
     publisher.sequence.load(entry.at("messages"), times);
     for (const nlohmann::json& start : entry.value("starts", nlohmann::json::array())) {
@@ -156,9 +158,10 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
   const Hearing hearing = hear(attention, origin, word);
   if (hearing.place == Sequence::Place::kOlder) return Verdict::kRepeat;
   Publisher& speaker = hearing.speaker;
-  // A restart loses what was obeyed, so the order that stood then is obeyed once more.
-  const bool resumes = hearing.inherited && speaker.standing && word != 0;
   const bool again = !hearing.is_order && hearing.place == Sequence::Place::kNext;
+  // A restart loses what was obeyed, so the order that stood then is obeyed once more.
+  const bool resumes =
+      hearing.inherited && speaker.standing && word != 0 && !(again && speaker.fulfilled);
   const bool late = hearing.silence >= kMeantAgainAfter;
   const bool parks_again = again && word == 0 && (late || !speaker.standing || by_task_);
   const bool in_force = speaker.standing && (word == 0 || !claim.idle);
@@ -205,6 +208,7 @@ bool ChoiceTopic::is_overtaken(const Origin& origin, Claim claim, const Sequence
   for (const auto& [other_id, other] : publishers_) {
     if (other_id == id || !other.standing) continue;
     const bool parks = other.word == 0;
+    if (claim.lasts && (origin.other_computer || claim.names_older)) return true;
     // A restart has ended any other task, so an unheard one replaces nothing. But a publisher that
     // was heard before it may have been forgotten.
     if (other.inherited && !parks && publishers_.size() < kMaxPublishers) continue;
@@ -250,7 +254,7 @@ bool ChoiceTopic::on_task(Instant now, const Origin& origin, std::optional<Word>
     speaker.resends_until = now + kMeantAgainAfter;
   }
   speaker.starting = start;
-  if (!start) return true;
+  if (!start) return !claim.names_older;
   auto known = find_start(speaker);
   if (known == speaker.starts.end()) {
     if (speaker.starts.size() == kStartsKept) speaker.starts.erase(speaker.starts.begin());
@@ -292,11 +296,30 @@ void ChoiceTopic::on_effect(Instant now, const Origin& origin, Effect effect) {
   by_task_ = true;
 }
 
+void ChoiceTopic::on_repeat(const Origin& origin, const RouteStart& route) {
+  std::vector<Start>& starts = find(origin.publisher).starts;
+  if (std::ranges::count(starts, route.word, &Start::word) > 0) return;
+  Start start{.word = route.word, .overtaken = true};
+  if (const auto giver = publishers_.find(route.publisher); giver != publishers_.end()) {
+    const auto first = std::ranges::find(giver->second.starts, route.word, &Start::word);
+    if (first != giver->second.starts.end()) start = {first->word, first->given, first->overtaken};
+  }
+  if (starts.size() == kStartsKept) starts.erase(starts.begin());
+  starts.push_back(start);
+  changed_ |= start.overtaken;
+}
+
 void ChoiceTopic::on_task_end(const RouteStart& route) {
-  const auto giver = publishers_.find(route.publisher);
-  if (giver == publishers_.end()) return;
-  for (Start& start : giver->second.starts) {
-    if (start.word == route.word) changed_ |= !std::exchange(start.overtaken, true);
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    for (Start& start : publisher.starts) {
+      if (start.word == route.word) changed_ |= !std::exchange(start.overtaken, true);
+    }
+  }
+}
+
+void ChoiceTopic::on_instruction_end() {
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    if (publisher.standing) changed_ |= !std::exchange(publisher.fulfilled, true);
   }
 }
 
@@ -329,6 +352,7 @@ void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given, bool rep
       changed_ |= !std::exchange(dropped.overtaken, true);
     }
   }
+  changed_ |= std::exchange(chosen.fulfilled, false);
   chosen.stands_since = now;
   by_task_ = false;
   ++choices_;

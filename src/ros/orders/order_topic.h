@@ -38,6 +38,7 @@ class OrderTopic {
     bool inherited = false;  // It has not been heard since the restart.
     bool waiting = false;    // Its word is yet to be obeyed.
     bool repeats = false;    // It has said a word again to no purpose.
+    bool fulfilled = false;  // The task that its word gave is over.
     Instant heard_at = kLongAgo;
     Instant stands_since = kLongAgo;
     // The number of the message that brought its last order, and until when the bridge had then
@@ -115,6 +116,7 @@ class ChoiceTopic : public OrderTopic {
     bool parks = false;
     bool idle = false;         // The robot has no task, and no order of a fleet manager.
     bool names_older = false;  // Its giver has named another count.
+    bool lasts = false;        // What it would replace outlasts a restart, as a pin does.
   };
 
   // True once after each change that a restart should not forget.
@@ -131,8 +133,12 @@ class ChoiceTopic : public OrderTopic {
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start, Claim claim);
   // That message has had this effect.
   void on_effect(Instant now, const Origin& origin, Effect effect);
+  // That message repeats a task of this route, which may be another publisher's.
+  void on_repeat(const Origin& origin, const RouteStart& route);
   // A task is done or cancelled, so no repeat may begin its route again.
   void on_task_end(const RouteStart& route);
+  // Likewise, for the last instruction.
+  void on_instruction_end();
   // The fleet manager is one more giver. That many of its orders have begun since the restart.
   void on_fleet_orders(Instant now, std::uint64_t begun);
   [[nodiscard]] bool is_parked() const;

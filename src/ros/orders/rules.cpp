@@ -233,6 +233,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
 // An id that is wrong spares none of the others, since each is lifted on its own merits.
 Result<Rules::Release> Rules::lift_named(std::string_view word, std::string_view ids) {
   Result<Release> outcome = Release::kDone;
+  std::string lifted_ids;
   std::istringstream words{std::string(ids)};
   for (std::string id; words >> id;) {
     const Result<orders::Restraint> lifted = set_->lift(word, id);
@@ -240,13 +241,15 @@ Result<Rules::Release> Rules::lift_named(std::string_view word, std::string_view
       outcome = fail("{}", lifted.error().message);
       continue;
     }
+    lifted_ids += " " + id;
     const orders::Key& key = lifted->key;
     if (key.source == Source::kSoftware) topic_of(key.effect).lift();
     for (StopTopic& topic : stops_) {
       if (key.source == Source::kNoStopNode && key.owner == topic.name()) topic.waive();
     }
   }
-  return outcome;
+  if (outcome || lifted_ids.empty()) return outcome;
+  return fail("{}. The same message has still lifted{}", outcome.error().message, lifted_ids);
 }
 
 Result<Rules::Release> Rules::lift_all(const Origin& origin, std::string_view what) {
@@ -320,7 +323,8 @@ std::string Rules::id_of(const ChoiceTopic& topic) const {
 
 ChoiceTopic::Claim Rules::weigh(const Claim& claim, const ChoiceTopic& topic) const {
   const bool names_last = claim.replaces == id_of(topic);
-  return {names_last, claim.parks, claim.idle, !names_last && !claim.replaces.empty()};
+  return {names_last, claim.parks, claim.idle, !names_last && !claim.replaces.empty(),
+          &topic == &pins_};
 }
 
 ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin, std::string_view text,

@@ -84,10 +84,16 @@ class Rules {
                                       bool idle = false);
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start, const Claim& claim);
   void on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect);
+  void on_repeat(const Origin& origin, const RouteStart& route) {
+    instructions_.on_repeat(origin, route);
+  }
+  void on_instruction_end() { instructions_.on_instruction_end(); }
   void on_task_end(const RouteStart& route) { instructions_.on_task_end(route); }
   void on_fleet_orders(Instant now, std::uint64_t begun) {
     instructions_.on_fleet_orders(now, begun);
   }
+  // The robot has saved its own pin, or ended it. The note's copy serves only an upgrade.
+  void leave_pin_to_robot() { pinned_ = true; }
   Pinning on_pin(Instant now, const Origin& origin, const std::string& json,
                  const std::string& replaces = "");
   void on_refused_pin(Instant now, const Origin& origin, const std::string& json);
