@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from rig import LEASH, ROOT, Kserve, free_port, get, slow, steady, wait_for
+from rig import LEASH, ROOT, Kserve, free_port, get, isolate, run, slow, steady, wait_for
 
 
 @pytest.fixture
@@ -62,6 +62,28 @@ def test_a_second_run_leaves_the_running_ones_configs(site):
     second = site.leash("sandbox", "box", "--address", address, "--model", model)
     assert "max_speed = 0.3" in (site.folder / "box/robot-1.toml").read_text()
     assert second.returncode == 2 and "already runs in box" in second.stderr
+
+
+def test_under_nohup_it_outlasts_a_hang_up_and_its_configs_take_the_manuals_tables(site):
+    address = f"127.0.0.1:{free_port()}"
+    sandbox = site.spawn("sandbox", "nohup", LEASH, "sandbox", "box", "--address", address,
+                         "--model", Kserve(steady(0.5)).url)
+    assert wait_for(lambda: "--check" in site.said("sandbox"), 60)
+    sandbox.send_signal(signal.SIGHUP)
+    assert not wait_for(lambda: sandbox.poll() is not None, 1)
+    assert wait_for(lambda: get(address, "/healthz")[0] == 200, 20)
+    assert "[log]\n" in (site.folder / "box/robot-1.toml").read_text()
+    assert f"leash status {address}" in site.said("sandbox")
+
+
+def test_a_name_that_means_loopback_only_here_is_refused(make_site):
+    isolate(mounts=True)
+    site = make_site(relays=0)
+    run("mount", "--bind", site.write("hosts", "127.0.1.1 gpu-box\n"), "/etc/hosts")
+    sandbox = site.spawn("sandbox", LEASH, "sandbox", "box", "--address", f"gpu-box:{free_port()}",
+                         "--model", Kserve(steady(0.5)).url)
+    assert sandbox.wait(20) == 2 and "loopback" in site.said("sandbox")
+    assert not (site.folder / "box").exists()
 
 
 def test_bad_input_is_refused_with_its_mend(site):

@@ -17,3 +17,13 @@ def test_sockets_that_a_setting_of_cyclones_adds_are_watched_too(site, monkeypat
     robot = RosRobot(site)
     robot.stop_node(), robot.instruct()
     assert robot.drives(), robot.said()
+
+
+def test_cyclones_own_file_may_choose_an_interface(site, monkeypatch):
+    file = site.write("cyclonedds.xml", """<CycloneDDS><Domain id="any"><General><Interfaces>
+        <NetworkInterface name="lo"/></Interfaces></General></Domain></CycloneDDS>""")
+    with monkeypatch.context() as bridge_only:
+        bridge_only.setenv("CYCLONEDDS_URI", f"file://{file}")
+        robot = RosRobot(site)
+    robot.stop_node(), robot.instruct()
+    assert robot.drives(), robot.said()

@@ -1,0 +1,46 @@
+"""`--check` agrees with a node's start."""
+import json
+import os
+import shutil
+
+from rig import LEASH, free_port, get, isolate, run, wait_for
+
+
+def test_an_archives_folder_may_not_be_a_file(site):
+    site.write("logs.tar", "")
+    config = site.write("archive.toml", f"""hardware = "pretend"
+        folder = "logs.tar/robots"
+        keyring = "keyring.toml"
+        relays = {json.dumps(site.dialled)}
+        listen = "127.0.0.1:{free_port()}"
+        """)
+    check = site.leash("archive", config, "--check")
+    assert check.returncode == 2 and "name a folder" in check.stderr
+
+
+def test_a_config_that_only_a_library_robot_takes_is_shown(site):
+    site.robot_config("robot-1")
+    check = site.leash("robot", "robot-1.toml", "--check")
+    assert "robot robot-1" in check.stdout and "whose base obeys deadlines" in check.stderr
+    assert check.returncode == 2, "the bridge could not start on it"
+
+
+def test_a_relays_check_reads_the_packaged_services_notes(make_site):
+    isolate(mounts=True)
+    site = make_site()
+    site.relays[0].kill()
+    site.relays[0].wait()
+    for folder, own in ("/var/lib", "leash-relay"), ("/etc", "leash"):
+        run("mount", "-t", "tmpfs", "tmpfs", folder)
+        os.mkdir(f"{folder}/{own}")
+    config = shutil.copy(site.folder / "relay-0.toml", "/etc/leash")
+    site.issue("stolen", "robot")
+    backup = shutil.copy(site.folder / "keyring.toml", site.folder / "backup")
+    site.keys("revoke", "stolen")
+    shutil.copy(site.folder / "keyring.toml", "/etc/leash")
+    site.spawn("service", LEASH, "relay", config, env={"STATE_DIRECTORY": "/var/lib/leash-relay"})
+    assert wait_for(lambda: get(site.addresses[0], "/healthz")[0] == 200, 20)
+    assert site.leash("relay", config, "--check").returncode == 0
+    os.remove("/etc/leash/keyring.toml.revoked")  # That check's own note.
+    shutil.copy(backup, "/etc/leash/keyring.toml")
+    assert site.leash("relay", config, "--check").returncode == 2
