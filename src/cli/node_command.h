@@ -14,12 +14,24 @@ namespace leash::cli {
 template <typename Config>
 using NodeAction = std::type_identity_t<std::function<Result<Exit>(const Config&)>>;
 
+// For --check, which makes no folder.
+inline Result<> check_may_be_folder(std::filesystem::path path) {
+  for (std::error_code unseen; path.has_relative_path(); path = path.parent_path()) {
+    if (exists(path, unseen) && !is_directory(path, unseen)) {
+      return fail("{} is a file; name a folder", path.string());
+    }
+  }
+  return {};
+}
+
 // `read` takes the config's keys, which then go to `run`, or with --check to `show`.
 template <typename Config>
-CLI::App& add_node_command(
-    CLI::App& app, const std::string& node, const std::string& summary,
-    Config (*read)(config::Table), const NodeAction<Config>& run, const NodeAction<Config>& show,
-    const std::string& check_summary = "Show what the config says, and exit") {
+CLI::App& add_node_command(CLI::App& app, const std::string& node, const std::string& summary,
+                           Config (*read)(config::Table), const NodeAction<Config>& run,
+                           const NodeAction<Config>& show,
+                           const std::string& check_summary = "Show what the config says, and exit",
+                           Error (*explain_refusal)(const std::filesystem::path&,
+                                                    Error) = nullptr) {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto check = std::make_shared<bool>();
   CLI::App& command = add_command(
@@ -28,7 +40,11 @@ CLI::App& add_node_command(
           host::Signals::defer_reloads();
           host::route_spdlog_to_console();
         }
-        return host::load_config(*file, read).and_then(*check ? show : run);
+        Result<Config> config = host::load_config(*file, read);
+        if (*check && !config && explain_refusal != nullptr) {
+          config = tl::unexpected(explain_refusal(*file, config.error()));
+        }
+        return config.and_then(*check ? show : run);
       });
   command.add_option("CONFIG", *file, fmt::format("The {}'s config file", node))->required();
   command.add_flag("--check", *check, check_summary);

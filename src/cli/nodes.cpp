@@ -12,6 +12,7 @@
 #include "io/net/outlets.h"
 #include "keys/key_files.h"
 #include "keys/key_note.h"
+#include "keys/keyring_notes.h"
 #include "models/models.h"
 #include "ops/node/endpoints.h"
 
@@ -56,7 +57,27 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   return Exit::kWell;
 }
 
+// Only systemd tells a packaged service where its notes are. This writes none there, since the
+// service could not read a note of root's.
+Result<> check_against_service(const char* folder, const std::filesystem::path& keyring_file,
+                               const io::Keyring& keyring) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.
+  if (std::error_code unseen; std::getenv("STATE_DIRECTORY") != nullptr ||
+                              !keyring_file.string().starts_with("/etc/leash/") ||
+                              !std::filesystem::exists(folder, unseen)) {
+    return {};
+  }
+  setenv("STATE_DIRECTORY", folder, 1);
+  const Result<io::KeyringNotes> notes = io::KeyringNotes::read(keyring_file);
+  unsetenv("STATE_DIRECTORY");
+  // NOLINTEND(concurrency-mt-unsafe)
+  fmt::print("the packaged service has the STATE_DIRECTORY {}, and by default saves there\n",
+             folder);
+  return notes.and_then([&](const io::KeyringNotes& kept) { return kept.check(keyring, {}); });
+}
+
 Result<Exit> show_relay(const host::RelayConfig& config) {
+  TRY(check_against_service("/var/lib/leash-relay", config.keyring_file, config.keyring));
   const relay::Options& options = config.options;
   fmt::print(
       "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
@@ -182,6 +203,11 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
 }
 
 Result<Exit> show_archive(const archive::ServiceConfig& config) {
+  TRY(check_may_be_folder(config.folder));
+  const io::Region alone{{config.keyring_file, config.keyring}};
+  for (const auto& [file, keyring] : config.region.empty() ? alone : config.region) {
+    TRY(check_against_service("/var/lib/leash-archive", file, keyring));
+  }
   TRY(host::check_folder(config.folder, config.is_pretend));
   fmt::print("archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n",
              config.folder.string(), config.listen,

@@ -31,9 +31,19 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
 
 Result<Exit> show_robot(const ros::BridgeConfig& config) {
   const host::RobotConfig& robot = config.robot;
+  TRY(check_may_be_folder(robot.log_folder));
   TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
   fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros, config.keeper));
   return Exit::kWell;
+}
+
+// A file does not say which kind of robot it is for.
+Error show_library_robot(const std::filesystem::path& file, Error refusal) {
+  if (const auto config = host::load_config(file, host::read_deadline_robot_config)) {
+    fmt::print("{}", host::describe(*config));
+    refusal.message += ". A C++ or Python robot whose base obeys deadlines takes the file as it is";
+  }
+  return refusal;
 }
 
 struct BaseTestFlags {
@@ -64,7 +74,8 @@ void add_robot(CLI::App& app) {
   add_base_test(app);
   add_node_command(app, "robot",
                    "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
-                   ros::read_config, run_robot, show_robot);
+                   ros::read_config, run_robot, show_robot, "Show what the config says, and exit",
+                   show_library_robot);
 }
 
 }  // namespace leash::cli

@@ -39,8 +39,23 @@ struct SandboxFlags {
 
 using ConfigKeys = std::map<std::string, std::string>;  // Dotted keys, and their values in TOML.
 
+// Debian gives a computer's own name as 127.0.1.1, where no other computer reaches it.
+Result<> check_name(std::string_view flag, const std::string& address) {
+  const Result<io::Address> found = io::resolve_address(address);
+  if (!found || io::parse_address(address) || address.find("localhost") != std::string::npos)
+    return {};
+  const std::string numeric = to_string(*found);
+  if (!numeric.starts_with("127.") && !numeric.starts_with("[::1]")) return {};
+  return fail(
+      "{} {}: on this computer that name means {}, which is loopback; give this computer's IP "
+      "address on the robots' network",
+      flag, address, numeric);
+}
+
 // By kind of node.
 Result<std::map<std::string, ConfigKeys>> config_keys(const SandboxFlags& flags) {
+  TRY(check_name("--address", flags.address));
+  TRY(check_name("--archive", flags.archive));
   const std::string address = fmt::format("{:?}", flags.address);
   const std::string relays = "[" + address + "]";
   std::map<std::string, ConfigKeys> kinds{
@@ -95,8 +110,17 @@ Result<> write_config(const fs::path& file, const ConfigKeys& keys) {
       return {};
     }
   }
+  // The manual's settings come under headings, and no heading may reopen a dotted key's table.
+  std::map<std::string, std::string> tables;
+  for (const auto& [key, value] : keys) {
+    const std::size_t name = key.rfind('.', key.find_first_of("\"'")) + 1;
+    tables[key.substr(0, name == 0 ? 0 : name - 1)] +=
+        fmt::format("{} = {}\n", key.substr(name), value);
+  }
   std::string text;
-  for (const auto& [key, value] : keys) text += fmt::format("{} = {}\n", key, value);
+  for (const auto& [table, lines] : tables) {
+    text += table.empty() ? lines : fmt::format("\n[{}]\n{}", table, lines);
+  }
   return io::replace_file(file, with_heading(text), io::Readers::kEveryone);
 }
 
@@ -174,7 +198,8 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
     return fail("{}; choose another port with --address", free.error().message);
   }
 
-  const sigset_t ends = lab::signal_set({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
+  sigset_t ends = lab::signal_set({SIGINT, SIGTERM, SIGCHLD});
+  if (!lab::is_ignored(SIGHUP)) sigaddset(&ends, SIGHUP);
   sigprocmask(SIG_BLOCK, &ends, nullptr);
   std::map<std::string, lab::Child> children;
   for (const std::string& node : nodes) {
@@ -185,8 +210,9 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
   children.emplace("live page", TRY(lab::Child::start("leash-watch", "watch", watch)));
   fmt::print(
       "The sandbox runs until Ctrl-C. Watch it live at http://{}/\n"
-      "Start a robot with the config {}\nTest the model with: leash server {} --check\n",
-      page.address(), (flags.folder / "robot-1.toml").string(),
+      "Start a robot with the config {}\nIf a robot stands, ask: leash status {}\n"
+      "Test the model with: leash server {} --check\n",
+      page.address(), (flags.folder / "robot-1.toml").string(), relay.http,
       (flags.folder / "server.toml").string());
   std::fflush(stdout);
   for (int signal = SIGCHLD; signal == SIGCHLD; sigwait(&ends, &signal)) {

@@ -19,7 +19,34 @@ namespace {
 constexpr const char* kLargeSockets =
     R"(<Internal><SocketReceiveBufferSize max="8 MiB"/></Internal>,)";
 
-std::string own_config(Discovery discovery, std::optional<std::uint16_t> introducer) {
+// Empty if that part of CYCLONEDDS_URI names no file.
+std::string file_of(const std::string& part) {
+  std::ostringstream file;
+  file << std::ifstream(part.substr(part.starts_with("file://") ? 7 : 0)).rdbuf();
+  return file.str();
+}
+
+// Cyclone adds the user's interfaces to the bridge's, and refuses one that is chosen twice.
+struct Chosen {
+  bool any = false;
+  bool loopback = false;
+};
+
+Chosen interfaces_in(const std::string& uri) {
+  std::string text = uri;
+  std::istringstream parts(uri);
+  for (std::string part; std::getline(parts, part, ',');) text += file_of(part);
+  for (std::size_t at = text.find("<!--"); at != std::string::npos; at = text.find("<!--", at)) {
+    text.erase(at, text.find("-->", at) - at);
+  }
+  const auto has = [&](const std::string& how) {
+    return std::regex_search(text, std::regex("<NetworkInterface" + how, std::regex::icase));
+  };
+  return {has(""), has(R"([^<]*["'>](lo|127\.0\.0\.1)["'<])") ||
+                       (has(R"([^<]*autodetermine=["']true)") && network_addresses().empty())};
+}
+
+std::string own_config(Discovery discovery, std::optional<std::uint16_t> introducer, Chosen users) {
   // Nodes without multicast look for each other on the well-known ports, so it takes one. A node
   // that misses the bridge's first call is found at the next.
   std::string config =
@@ -27,10 +54,13 @@ std::string own_config(Discovery discovery, std::optional<std::uint16_t> introdu
       "<MaxAutoParticipantIndex>119</MaxAutoParticipantIndex>"
       "<SPDPInterval>3 s</SPDPInterval></Discovery>,"
       "<Internal><WriterLingerDuration>50 ms</WriterLingerDuration></Internal>,";
+  if (introducer && !users.loopback) {
+    config += R"(<General><Interfaces><NetworkInterface address="127.0.0.1" priority="20"/>)"
+              R"(</Interfaces></General>,)";
+  }
   if (introducer) {
     config += fmt::format(
-        R"(<General><Interfaces><NetworkInterface address="127.0.0.1" priority="20"/></Interfaces>)"
-        R"(<AllowMulticast>false</AllowMulticast></General>,)"
+        R"(<General><AllowMulticast>false</AllowMulticast></General>,)"
         R"(<Discovery><Peers><Peer address="127.0.0.1"/><Peer address="127.0.0.1:{}"/></Peers>)"
         R"(</Discovery>,)",
         *introducer);
@@ -40,7 +70,7 @@ std::string own_config(Discovery discovery, std::optional<std::uint16_t> introdu
   }
   // Many nodes on this computer give only its network address, and answer no one who lacks one.
   // With no network, Cyclone would pick loopback a second time, and refuse to start.
-  if (discovery == Discovery::kLocalhost && !network_addresses().empty()) {
+  if (discovery == Discovery::kLocalhost && !users.any && !network_addresses().empty()) {
     config +=
         R"(<General><Interfaces><NetworkInterface autodetermine="true"/></Interfaces></General>,)";
   }
@@ -73,10 +103,9 @@ std::string config_for_instance(const std::string& uri, std::uint32_t domain, dd
   std::string config;
   std::istringstream parts(uri);
   for (std::string part; std::getline(parts, part, ',');) {
-    std::ostringstream file;
-    file << std::ifstream(part.substr(part.starts_with("file://") ? 7 : 0)).rdbuf();
-    const bool named = std::regex_search(file.str(), names);
-    config += std::regex_replace(named ? file.str() : part, names, fmt::format("$01{}", id)) + ",";
+    const std::string file = file_of(part);
+    const bool named = std::regex_search(file, names);
+    config += std::regex_replace(named ? file : part, names, fmt::format("$01{}", id)) + ",";
   }
   return config + fmt::format(
                       "<Discovery><ExternalDomainId>{}</ExternalDomainId>"
@@ -91,7 +120,7 @@ Domain::Domain(const Reach& reach, std::uint32_t instance, std::optional<std::ui
   const char* variable = std::getenv("CYCLONEDDS_URI");
   const std::string uri = variable != nullptr ? variable : "";
   // As in ROS, the user's comes last.
-  const std::string config = own_config(reach.discovery, introducer) +
+  const std::string config = own_config(reach.discovery, introducer, interfaces_in(uri)) +
                              (reach.takes_raw_images ? kLargeSockets : "") +
                              (instance == 0 ? uri : config_for_instance(uri, reach.domain, id));
   // With some settings, a participant has sockets of its own.

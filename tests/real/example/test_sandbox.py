@@ -73,7 +73,7 @@ def test_under_nohup_it_outlasts_a_hang_up_and_its_configs_take_the_manuals_tabl
     assert not wait_for(lambda: sandbox.poll() is not None, 1)
     assert wait_for(lambda: get(address, "/healthz")[0] == 200, 20)
     assert "[log]\n" in (site.folder / "box/robot-1.toml").read_text()
-    assert f"leash status {address}" in site.said("sandbox")
+    assert f"leash status {address}\n" in site.said("sandbox")
 
 
 def test_a_name_that_means_loopback_only_here_is_refused(make_site):
