@@ -212,7 +212,7 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
       "The sandbox runs until Ctrl-C. Watch it live at http://{}/\n"
       "Start a robot with the config {}\nIf a robot stands, ask: leash status {}\n"
       "Test the model with: leash server {} --check\n",
-      page.address(), (flags.folder / "robot-1.toml").string(), relay.http,
+      page.address(), (flags.folder / "robot-1.toml").string(), relay.options.http,
       (flags.folder / "server.toml").string());
   std::fflush(stdout);
   for (int signal = SIGCHLD; signal == SIGCHLD; sigwait(&ends, &signal)) {
