@@ -389,7 +389,12 @@ TEST_F(DispatchBridgeTest, ARepeatStartsNoFinishedInstructionAfterARestart) {
       return status.value("id", "").empty() && status["state"] == "accepted";
     });
   };
-  begin();
+  peer.subscribe_to_text(
+      topic("leash/task_status"), Offer::kLatched,
+      [this](const std::string& json) { statuses.add(nlohmann::json::parse(json)); });
+  listen();
+  set_stop(false);
+  start();
   ASSERT_TRUE(eventually([&] { return repeat() && has("", "done") && has_caught_up(); }));
   finish();
   const auto before = starts();
