@@ -1,6 +1,6 @@
 # `leash archive --check` passed a folder that was a file
 
-Area: log. Status: fixed.
+Area: logs. Status: fixed.
 
 **Found by** a model following the manual.
 

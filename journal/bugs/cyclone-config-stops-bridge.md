@@ -1,6 +1,6 @@
 # The bridge could not start if `CYCLONEDDS_URI` chose an interface
 
-Area: ros. Status: fixed.
+Area: networks. Status: fixed.
 
 **Found by** a model testing the ROS bridge.
 

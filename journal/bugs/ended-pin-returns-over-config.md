@@ -1,6 +1,6 @@
 # A ROS pin that a new config had ended came back
 
-Area: ros. Status: fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model testing the clients.
 

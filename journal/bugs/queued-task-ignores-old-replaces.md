@@ -1,6 +1,6 @@
 # A queued ROS task was taken with an old `replaces`
 
-Area: ros. Status: fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model reading the bridge.
 

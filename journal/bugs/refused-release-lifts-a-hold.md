@@ -1,6 +1,6 @@
 # A release that lifted a hold was reported only as refused
 
-Area: ros. Status: fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model testing the ROS bridge.
 

@@ -1,6 +1,6 @@
 # After a restart, another computer's old pin replaced a later one
 
-Area: ros. Status: fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model testing the clients.
 

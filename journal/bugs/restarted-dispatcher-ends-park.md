@@ -1,6 +1,6 @@
 # After a restart, a restarted dispatcher's repeat ended a park
 
-Area: ros. Status: fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model testing the clients.
 

@@ -12,8 +12,6 @@ constexpr Duration kSmallestStep = 2 * kMaxReadTime;
 // Covers both of those, toward the past.
 constexpr Duration kSlack = kMaxReadTime + kSmallestStep;
 constexpr std::size_t kMaxStretches = 1000;
-// Computers that share a time server are nearer than this.
-constexpr Duration kMaxLead = 50ms;
 // A lead is taken off until it has not been seen for this long, so one wrong stamp costs no more.
 constexpr Duration kLeadLife = 5s;
 
@@ -37,7 +35,7 @@ void StampClock::watch() {
   if (stretches_.empty()) stretches_.push_back({now, offset});
   stretches_.back().until = now;
   if (std::chrono::abs(offset - stretches_.back().offset) > kSmallestStep) {
-    far_ahead_ &= offset > stretches_.back().offset;
+    if (is_far_ahead()) far_lead_ += offset - stretches_.back().offset;
     stretches_.push_back({now, offset});
   }
   while (stretches_.front().until < last_ || stretches_.size() > kMaxStretches) {
@@ -50,23 +48,43 @@ std::optional<Instant> StampClock::convert(WallTime stamp) {
   watch();
   const Instant now = stretches_.back().until;
   while (!leads_.empty() && leads_.front().seen_at < now - kLeadLife) leads_.pop_front();
-  // Stamps fall only if the last one was wild, or their clock has been set back.
-  if (std::exchange(last_stamp_, stamp) > stamp) on_new_publisher();
+  if (follow_fall(now, stamp, ahead)) return std::nullopt;
   if (ahead > 0us && !earliest_meaning(stamp)) {
-    far_ahead_ |= ahead > kMaxLead && !leads_.empty() && leads_.front().ahead > kMaxLead;
+    if (ahead > kMaxLead && !leads_.empty() && leads_.front().ahead > kMaxLead) {
+      far_lead_ = std::max({far_lead_, ahead, leads_.front().ahead});
+    }
     while (!leads_.empty() && leads_.back().ahead <= ahead) leads_.pop_back();
     leads_.push_back({now, ahead});
     if (ahead > kMaxLead) return std::nullopt;
   }
-  if (far_ahead_) return std::nullopt;
+  if (is_far_ahead()) return std::nullopt;
   const std::optional<Instant> time =
       earliest_meaning(leads_.empty() ? stamp : stamp - leads_.front().ahead);
   last_ = time.value_or(last_);
   return time;
 }
 
+bool StampClock::follow_fall(Instant now, WallTime stamp, Duration ahead) {
+  const Duration before = std::exchange(last_ahead_, ahead);
+  if (fall_ && now < fall_->at + kLeadLife && ahead > fall_->ahead_before - kMaxLead) {
+    far_lead_ = std::max(far_lead_, fall_->far_lead);
+    fall_.reset();
+  }
+  if (std::exchange(last_stamp_, stamp) <= stamp) return false;
+  const bool ends_lead = is_far_ahead() && before - ahead >= far_lead_ - kMaxLead;
+  if (ends_lead) fall_ = Fall{now, before, far_lead_};
+  // A lead that was seen only once was a wild stamp.
+  if (ends_lead || !is_far_ahead()) forget_great_leads();
+  return ends_lead;
+}
+
 void StampClock::on_new_publisher() {
-  far_ahead_ = false;
+  fall_.reset();
+  forget_great_leads();
+}
+
+void StampClock::forget_great_leads() {
+  far_lead_ = {};
   std::erase_if(leads_, [](const Lead& lead) { return lead.ahead > kMaxLead; });
 }
 

@@ -20,11 +20,14 @@ class StampClock {
   // whose clock proves to be ahead has that lead taken off its stamps.
   std::optional<Instant> convert(WallTime stamp);
   // A lead of over 50 ms has been seen twice. A lasting delay would hide that lead, so all stamps
-  // are refused until either clock is set.
-  [[nodiscard]] bool is_far_ahead() const { return far_ahead_; }
+  // are refused until either clock is set by that much.
+  [[nodiscard]] bool is_far_ahead() const { return far_lead_ > kMaxLead; }
   void on_new_publisher();
 
  private:
+  // Computers that share a time server are nearer than this.
+  static constexpr Duration kMaxLead = 50ms;
+
   // A time in which the wall clock did not step. Its stamps may name moments before it began, since
   // a driver may stamp "now, less the time since exposure".
   struct Stretch {
@@ -35,14 +38,25 @@ class StampClock {
     Instant seen_at;
     Duration ahead;
   };
+  // The stamps have fallen by all of a great lead. If they rise again, that was no step.
+  struct Fall {
+    Instant at;
+    Duration ahead_before;
+    Duration far_lead;
+  };
 
+  // True if this stamp is the one that has ended a great lead.
+  bool follow_fall(Instant now, WallTime stamp, Duration ahead);
+  void forget_great_leads();
   [[nodiscard]] std::optional<Instant> earliest_meaning(WallTime stamp) const;
 
   const io::Clock& clock_;
   std::deque<Stretch> stretches_;  // Oldest first.
   Instant last_;
   WallTime last_stamp_;
-  bool far_ahead_ = false;
+  Duration last_ahead_{};
+  Duration far_lead_{};
+  std::optional<Fall> fall_;
   std::deque<Lead> leads_;  // Each is later and smaller than the one before it.
 };
 

@@ -109,6 +109,16 @@ TEST_F(StampClockTest, NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts) 
   }
 }
 
+TEST_F(StampClockTest, AGreatLeadOutlastsAnOldStampAndASmallStep) {
+  for (int i = 0; i < 2; ++i, clock.time += 300ms) stamps.convert(clock.wall() + 200ms);
+  for (const Duration old : {1000ms, 200ms, 110ms, 0ms}) {
+    for (int i = 0; i < 100; ++i, clock.time += 100ms) {
+      ASSERT_FALSE(stamps.convert(clock.wall() - 10ms - (i == 5 ? old : 0ms))) << i;
+    }
+    clock.step += 1ms;
+  }
+}
+
 TEST(StampClock, NoStepsEverMakeAnImageLookYounger) {
   struct Image {
     Instant captured;
