@@ -177,6 +177,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Handing a frame over twice wiped the past frames](repeated-frames.md) | fixed |
 | [JPEGs with an old frame's bytes drove](stale-tail-flat-bottom.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
 | [Late frames of a camera whose clock was ahead passed as fresh](late-frames-of-fast-clock-pass-as-fresh.md) | fixed |
+| [One old stamp readmitted a camera whose clock was ahead](one-old-stamp-readmits-fast-clock.md) | fixed |
 | [Torn raw pictures from ten buffers drove on](torn-raw-from-ten-buffers-drives.md) | fixed |
 
 ## Guard
@@ -213,6 +214,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A pool's key was not read again after `chmod`](pool-key-not-reread-after-chmod.md) | fixed |
 | [A relay that knew nothing vouched for keys, and for a retirement](silence-taken-for-consent.md) | fixed |
 | [A relay that was restored whole took a revoked key](relay-without-notes-takes-older-keyring.md) | fixed |
+| [A relay's `--check` passed a keyring that its service refused](root-check-passes-keyring-service-refuses.md) | fixed |
 | [A relay's pause and a restart gave a false doubled key](false-key-doubled.md) | fixed |
 | [A reload ended a node that was still starting](early-reload-ends-node.md) | fixed |
 | [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
@@ -253,6 +255,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A report charged a relay's death with other stands](report-blames-fault-for-a-hold.md) | fixed |
 | [A report charged almost nothing for robots that were down](dead-robots-cost-nothing.md) | replaced by [fault-costs.md](../fault-costs.md) |
 | [A report did not say what the run had left undone](fault-after-end-passes-unmade.md) | fixed |
+| [A sandbox at its computer's own name listened on loopback](own-host-name-listens-on-loopback.md) | fixed |
+| [A sandbox under `nohup` ended at logout](sandbox-dies-under-nohup.md) | fixed |
+| [A sandbox's config refused the manual's `[log]`](sandbox-config-refuses-manuals-tables.md) | fixed |
 | [An answer stated a curve that it had not used](capacity-states-curve-it-did-not-use.md) | fixed |
 | [An audit joined the folders of two runs](audit-joins-folders-of-two-runs.md) | fixed |
 | [An audit passed a run in which a node had crashed](audit-passes-a-crashed-run.md) | fixed |
@@ -314,6 +319,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
 | [With standard error closed, the console wrote to the motors](closed-stderr-writes-to-motors.md) | fixed |
 | [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
+| [`leash robot --check` would not show a library robot's config](check-refuses-library-robots-config.md) | fixed |
 | [exit() lost task ends, and hung if a listener called it](exit-and-listeners.md) | fixed |
 
 ## Logs
@@ -425,6 +431,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [With no battery clock, disks read out of order](unset-clock-misorders-disks.md) | fixed |
 | [`--stops` left out a stop within its window](stop-left-out-of-its-window.md) | fixed |
 | [`--to` alone passed a deleted time as sound](to-alone-passes-deleted.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
+| [`leash archive --check` passed a folder that was a file](check-passes-archive-that-cannot-start.md) | fixed |
 | [`log at` blamed a relay that failed only after the stop](later-fault-blamed-for-stop.md) | fixed |
 | [`log at` blamed a stop on a fault that began just after it](later-fault-blamed.md) | fixed |
 | [`log at` blamed stops on what came later](eased-stop-wrong-cause.md) | fixed |
@@ -534,6 +541,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Relays that share one `address` never dial each other](relays-share-one-address.md) | fixed |
 | [Robots jam a slow radio with their own frames](radio-dip-jams-fleet.md) | fixed |
 | [Robots stayed with the old relay after its replacement took its host name](replacement-under-same-name.md) | fixed |
+| [The bridge could not start if `CYCLONEDDS_URI` chose an interface](cyclone-config-stops-bridge.md) | fixed |
 | [With no descriptor free, a robot with `interfaces` sent nothing](no-free-descriptor-silences-radios.md) | fixed |
 
 ## Orders
@@ -541,6 +549,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
+| [A ROS pin that a new config had ended came back](ended-pin-returns-over-config.md) | fixed |
 | [A ROS robot's waits were called a local stop](missing-stop-node-is-called-a-local-stop.md) | fixed |
 | [A `cancelOrder` with a used id was dropped in silence](cancel-with-used-id-reads-finished.md) | fixed |
 | [A `clear` freed a faulty robot long after its command had ended](interrupted-clear-stays-in-force.md) | fixed |
@@ -599,6 +608,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A pick that was done just before `cancelOrder` read `FAILED`](finished-pick-reads-failed.md) | fixed |
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A position that was found again traversed a node, and the pick ran 1.6 m from it](correction-picks-far-from-node.md) | fixed |
+| [A queued ROS task was taken with an old `replaces`](queued-task-ignores-old-replaces.md) | fixed |
 | [A radio with a queue for each flow can hide a stop node's wait](quick-pings-hide-queue.md) | fixed |
 | [A reason that was not UTF-8 made `restraints()` raise on every Python robot](latin-1-reason-breaks-restraints.md) | fixed |
 | [A refusal said that the other tasks went on, though all were dropped](refusal-says-tasks-go-on-but-parks.md) | fixed |
@@ -608,6 +618,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay that waited to catch up asked for no server](empty-pool-not-wanted-after-restart.md) | fixed |
 | [A relay with an empty book steered through a confirmed hold](empty-relay-steers-through-hold.md) | fixed |
 | [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
+| [A release that lifted a hold was reported only as refused](refused-release-lifts-a-hold.md) | fixed |
 | [A release that the radio delayed lifted a later stop](delayed-release-undoes-later-stop.md) | fixed |
 | [A release that was left running lifted a stop after DDS restarted](release-outlives-new-readers.md) | fixed |
 | [A release that was left running undid a later stop](repeated-release-undoes-stop.md) | fixed |
@@ -667,7 +678,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a move or a restore, the saved limit was late or zero](limit-unsaved-after-move.md) | fixed |
 | [After a restart, a dropped task came back over a later instruction](restart-older-task-beats-later-order.md) | fixed |
 | [After a restart, a park button's first press was ignored](park-ignored-after-restart.md) | fixed |
+| [After a restart, a restarted dispatcher's repeat ended a park](restarted-dispatcher-ends-park.md) | fixed |
 | [After a restart, an older instruction ended a later park](older-instruction-ends-park-after-restart.md) | fixed |
+| [After a restart, another computer's old pin replaced a later one](restart-lets-old-pin-replace-later.md) | fixed |
 | [After a short pause, the robot set off on a dead stop node's words](short-pause-hides-dead-stop-node.md) | fixed |
 | [After a skipped tick, no stop reached a base that only knows a timeout](stop-ignored-after-skip.md) | fixed |
 | [After a start, the robot drove before it had found the node that held it](hold-found-after-robot-drives.md) | fixed |
