@@ -217,7 +217,7 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
     complaints.name(site.unreached, "these relays cannot be asked from here about their robots");
   }
   const std::size_t all = obeying.size() + others.size();
-  if (round.errand.give->first_by().empty()) check_names(round, reply);
+  if (round.errand.skips.empty()) check_names(round, reply);
   if (all == 0 && reply.problems.empty()) {
     reply.problems.emplace_back("the order is for none of the robots that the relays hear now");
   }

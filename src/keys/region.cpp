@@ -59,12 +59,12 @@ std::string introduce_sites(Region& region, std::string_view just_named) {
   std::string news;
   for (auto& [file, keyring] : region) {
     const std::string& name = sites.emplace_back(keyring.site.name);
-    std::vector<std::string> listed;
-    for (const auto& [other_file, other] : region) {
-      if (other_file != file && has_regions_operator(other))
-        listed.insert(listed.end(), other.region.begin(), other.region.end());
-    }
-    if (name == just_named || listed.empty() || std::ranges::count(listed, name) > 0) continue;
+    const auto omits_it = [&](const KeyringFile& other) {
+      const std::vector<std::string>& listed = other.keyring.region;
+      return other.keyring.site.name != name && has_regions_operator(other.keyring) &&
+             !listed.empty() && std::ranges::count(listed, name) == 0;
+    };
+    if (name == just_named || std::ranges::none_of(region, omits_it)) continue;
     mark_as_joining(keyring);
     news += fmt::format(
         "{} joins the region. Install {} there, and it holds its robots until it has the region's "

@@ -26,7 +26,7 @@ Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringRea
 bool has_regions_operator(const Keyring& keyring);
 // From now on the site holds its robots, until it has the region's orders.
 void mark_as_joining(Keyring& keyring);
-// Lets each keyring list the sites of all. A site that the others did not list is joining, unless
+// Lets each keyring list the sites of all. A site that any other did not list is joining, unless
 // it is the one that was `just_named`. Returns a line on each of those.
 std::string introduce_sites(Region& region, std::string_view just_named = {});
 

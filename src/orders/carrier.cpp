@@ -54,6 +54,7 @@ wire::OrderNews Carrier::take(const std::string& site, const wire::OrderNews& ne
   fill(site, *answer.mutable_mark());
   if (own.covers == own.book.digest()) return answer;
   for (const Copy& copy : own.copies) *answer.add_editions() = copy.sealed;
+  *answer.mutable_lifts()->mutable_lifted() = own.book.message().lifted();
   return answer;
 }
 

@@ -25,11 +25,12 @@ constexpr Duration kUnaskedWait = 300ms;
 bool outranks(const Findings::Robot& word, const Findings::Robot& known) {
   // A relay of b9fe3438 names no boot.
   const bool one_boot = word.boot() == known.boot() || word.boot() == 0 || known.boot() == 0;
+  const bool undated = word.from_file() || known.from_file();
   const auto rank = [&](const Findings::Robot& robot) {
     const bool has_answered = robot.state() != Findings::Robot::UNHEARD || robot.elsewhere();
     return std::tuple(word.boot() == known.boot() && robot.signed_off(), one_boot && has_answered,
-                      !robot.from_file(), robot.from_file() ? 0 : -std::int64_t{robot.silent_ms()},
-                      !robot.elsewhere());
+                      undated && !robot.signed_off(), !robot.from_file(),
+                      robot.from_file() ? 0 : -std::int64_t{robot.silent_ms()}, !robot.elsewhere());
   };
   return rank(word) > rank(known);
 }
@@ -171,7 +172,8 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
   line.report = std::move(report);
   const auto settled = [&](const std::string& each) { return is_settled(now, each); };
   const std::optional<Id> sought = errand_.seeks;
-  if ((sought && (line.book.find(*sought) != nullptr || line.book.is_lifted(*sought))) ||
+  if ((sought && (line.book.find(*sought) != nullptr ||
+                  (line.book.is_lifted(*sought) && !line.report->catching_up()))) ||
       (settled(name) && std::ranges::all_of(std::views::keys(sites_), settled))) {
     next_round_ = kNever;
   }

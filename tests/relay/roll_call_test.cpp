@@ -57,8 +57,8 @@ TEST_F(RollCall, FindsRoomForACopyInAFullBook) {
 // It answers each request with one report.
 class Reporter final : public wire::Node {
  public:
-  Reporter(rig::Switchboard& board, const std::string& name)
-      : port(board.add(name, wire::Role::kRelay)) {
+  Reporter(rig::Switchboard& board, const std::string& name, wire::Role role = wire::Role::kRelay)
+      : port(board.add(name, role)) {
     port.plug(*this);
     for (const char* relay : {"a", "b"}) {
       Holder& holder = *report.add_holders();
@@ -108,6 +108,40 @@ TEST_F(RollCall, TakesASignOffForItsOwnBootAlone) {
   EXPECT_EQ(run({.roll_call = hold()}).robots.size(), 1);
   driving.set_boot(1);
   EXPECT_EQ(run({.roll_call = hold()}).robots.size(), 0);
+}
+
+TEST_F(RollCall, TakesNoSignOffForABootThatCannotBeDated) {
+  Reporter a(board_, "a");
+  Reporter b(board_, "b");
+  Robot& gone = a.add_robot(1, 900);
+  gone.set_signed_off(true);
+  gone.set_elsewhere(true);
+  b.add_robot(2, 5000).set_from_file(true);
+  EXPECT_EQ(run({.roll_call = hold()}).robots.size(), 1);
+}
+
+TEST_F(RollCall, KnowsOfALiftWhoseEditionTheRobotHasDropped) {
+  start("a", {"a"});
+  ASSERT_TRUE(run({.give = hold()}).durable());
+  const wire::Order order = *messenger_.errand().give;
+  orders::Carrier carrier({});
+  wire::Envelope answer;
+  for (std::uint32_t site = 0; site < 5; ++site) {
+    wire::OrderId id = order.id();
+    id.set_series(id.series() + site);
+    orders::Book book;
+    book.lift(id);
+    wire::Edition edition;
+    *edition.mutable_book() = book.message();
+    wire::OrderNews news;
+    news.add_editions()->set_edition(edition.SerializeAsString());
+    *answer.mutable_order_news() = carrier.take({}, news);
+  }
+  const Reporter robot(board_, "robot", wire::Role::kRobot);
+  wire::Channel channel(robot.port, robot.port.dial("a"));
+  board_.run_for(10ms);
+  channel.send(answer);
+  EXPECT_TRUE(run({.roll_call = order}).robots.at("robot").has_lift());
 }
 
 TEST_F(RollCall, ReadsASlowerRelayThatTheFirstDoesNotHear) {

@@ -335,6 +335,7 @@ void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& new
   if (news.editions().empty() || news.editions_size() > kMostEditions) return;
   if (std::exchange(party.taken, news.mark().digest()) == news.mark().digest()) return;
   party.foreign_lifts = {};
+  party.foreign_lifts.merge(news.lifts());
   for (const wire::SealedEdition& sealed : news.editions()) {
     wire::Edition edition;
     if (!edition.ParseFromString(sealed.edition())) continue;

@@ -122,3 +122,31 @@ def test_a_silent_address_is_given_as_no_other_sites(office):
     office.cut("leeds"), office.cut("york")
     said = office.run("list", "--timeout", 10).stderr
     assert said.count(f"answers at 127.0.0.1:{office['leeds'].lines[0].port}") == 1, said
+
+
+def test_two_sites_that_return_together_both_join(office):
+    office.plan("hull")
+    office.issue("desk")
+    keyrings = [office.hub.folder / f"region/{name}.toml" for name in ("york", "hull")]
+    away = [file.rename(office.hub.folder / file.name) for file in keyrings]
+    office.issue("desk")
+    for file, back in zip(away, keyrings):
+        file.rename(back)
+    said = office.issue("desk")
+    assert "york joins" in said and "hull joins" in said and "leeds joins" not in said
+
+
+def test_a_repeat_names_a_pattern_that_fits_no_robot(office):
+    hold = office.give("hold", "--robots", "robto-1")
+    assert "robto-1" in office("repeat", hold, "--wait", exit=4)["problems"][0]
+
+
+def test_a_relay_that_waits_keeps_no_lift_from_another_site(office):
+    hold = office.give("hold", "--all")
+    office.give_but_not_to("leeds", "lift", hold)
+    kill(*office["york"].relays)
+    office["york"].start_relay(0)
+    assert wait_for(lambda: "nav/1" in office["york"].status().stdout, 20)
+    office["leeds"].lines[0].passes = lambda *_: time.sleep(0.005) or True
+    office("lift", hold, "--timeout", 2, exit=5)
+    assert wait_for(lambda: hold not in office["leeds"].status().stdout, 10)
