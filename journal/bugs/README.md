@@ -615,6 +615,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay steered a robot of 0.4.0 at five times its limit](old-robot-steered-over-limit.md) | fixed |
 | [A relay that moved brought its old site's orders](moved-relay-brings-its-orders.md) | fixed |
 | [A relay that slept, or was cut off, steered through a confirmed hold](woken-relay-steers-through-hold.md) | fixed |
+| [A relay that waited kept a repeated lift from another site](waiting-relay-blocks-repeated-lift.md) | fixed |
 | [A relay that waited to catch up asked for no server](empty-pool-not-wanted-after-restart.md) | fixed |
 | [A relay with an empty book steered through a confirmed hold](empty-relay-steers-through-hold.md) | fixed |
 | [A release that began to repeat during an outage lifted a later stop](running-release-lifts-stop-after-outage.md) | fixed |
@@ -637,6 +638,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restored relay obeyed a revoked operator](revoked-key-lifts-hold-after-restore.md) | fixed |
 | [A restraint that was lifted under 0.3.0 came back at the next upgrade](lift-under-0.3.0-undone.md) | fixed |
 | [A retired relay that returned let another steer through a hold](returned-retiree-frees-cut-off-relay.md) | fixed |
+| [A robot that had been at three sites ignored the next one's limit](travelled-robot-ignores-sites-limit.md) | fixed |
 | [A robot that moved ignored its new site's limit](moved-robot-ignores-sites-limit.md) | fixed |
 | [A robot that often parked never got a turn](parking-loses-place.md) | fixed |
 | [A robot that only passed a held area stayed held](passing-robot-is-held-outside-area.md) | fixed |
@@ -691,6 +693,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After rediscovery, a publisher's older message replaced its last](older-latched-order-wins.md) | fixed |
 | [After the wall clock stepped back, a leased stop node's death went unseen](clock-step-hides-dead-stop-node.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An `insert_task` on arrival left the order's last drive behind](inserted-task-orphans-last-drive.md) | fixed |
+| [An earlier boot's sign-off hid a silent robot](old-sign-off-hides-silent-robot.md) | fixed |
 | [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
@@ -745,6 +748,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The watcher carried a revoked key's hold](watcher-carries-revoked-keys-hold.md) | fixed |
 | [The watcher freed a new site that lacked an older release's hold](watcher-frees-new-site-under-old-hold.md) | fixed |
 | [The watcher took 3 s for each order](watcher-takes-three-seconds-an-order.md) | fixed |
+| [Two sites that returned together held no robot](two-returning-sites-hold-nobody.md) | fixed |
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
@@ -766,6 +770,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`leash/task_list` and `leash/answer` left out a fleet manager's tasks](ros-task-list-misses-order.md) | fixed |
 | [`lift` and `list` believed the first relay to answer](lift-believes-first-cut-off-relay.md) | fixed |
 | [`list` denied a confirmed hold](list-denies-a-confirmed-hold.md) | fixed |
+| [`repeat --wait` passed a misspelt name](repeat-wait-passes-misspelt-name.md) | fixed |
 | [`repeat` took a site that had the order for done](repeat-confirms-order-on-one-disk.md) | fixed |
 | [`safetyState` was clear under a pressed stop](safety-state-is-always-clear.md) | fixed |
 
