@@ -23,7 +23,10 @@ BlockPrint::BlockPrint(const Parts& parts) {
     if (content.last_block == 0) continue;
     digests_[i] = static_cast<std::uint32_t>(content.digest >> 32) | 1;
     details_[i] = content.detail;
-    if (i >= kMostParts) continue;
+    if (i >= kMostParts) {
+      coloured_parts_ += content.detail > 0 ? 1 : 0;
+      continue;
+    }
     ++parts_;
     detail_ += content.detail;
   }
@@ -44,6 +47,8 @@ Overlap BlockPrint::overlap_with(const Digests& old) const {
     return Overlap::kMost;
   }
   if (has_rectangle(both, 0)) return 2 * both.count() >= parts_ ? Overlap::kMost : Overlap::kPart;
+  // A grey camera's colour has no noise, so whatever is drawn in colour on its pictures repeats.
+  if (8 * coloured_parts_ < 7 * parts_) return Overlap::kNone;
   return has_rectangle(colour, kMostParts) ? Overlap::kPart : Overlap::kNone;
 }
 

@@ -45,6 +45,7 @@ class BlockPrint {
   Digests digests_{};  // Brightness, and then colour.
   std::array<float, 2 * kMostParts> details_{};
   std::size_t parts_ = 0;
+  std::size_t coloured_parts_ = 0;
   float detail_ = 0;
 };
 

@@ -167,6 +167,11 @@ void Control::set_pin(robot::Pin pin, std::uint32_t pins) {
   if (robot_) enter([this](Instant now, robot::Robot&) { tell_pin(now); });
 }
 
+void Control::on_untrusted_frame() {
+  if (robot_)
+    enter([](Instant now, robot::Robot& robot) { robot.pilot().on_untrusted_frame(now); });
+}
+
 void Control::tell_pin(Instant now) {
   const std::optional<robot::Pin> ordered = obedience_ ? obedience_->pin() : std::nullopt;
   robot_->pilot().set_pin(now, ordered.value_or(options_.pin), pins_);

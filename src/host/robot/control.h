@@ -89,6 +89,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
                         jpeg::SharedRaw raw = {});
   void add_view(std::string_view camera, Instant captured, std::string_view jpeg,
                 jpeg::SharedRaw raw = {});
+  void on_untrusted_frame();
   // Where the robot was on the map at that time. Absent: it was lost.
   void set_position(Instant measured, const std::optional<orders::Position>& position);
   void note_mark(std::string note);

@@ -160,6 +160,7 @@ bool DeployedRobot::clean(const std::string& camera, Instant captured, Picture& 
                   fmt::format("dropped an image from the {} camera: {}",
                               camera.empty() ? "main" : camera, whole.error().message));
   }
+  if (whole == false) host_.control()->on_untrusted_frame();
   if (whole == false && !std::exchange(filter->second.told_of_wait, true)) {
     voice_.inform(fmt::format(
         "the {} camera's first {} different pictures are not used, since a stuck driver may "

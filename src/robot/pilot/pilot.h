@@ -79,6 +79,8 @@ class Pilot {
   // The lease runs on. `pins` is what the Guard has sensed since this one was asked for: it starts
   // no schedule from before then.
   void set_pin(Instant now, Pin pin, std::uint32_t pins = 0);
+  // A camera that is not trusted yet has given a new picture, so it is not silent.
+  void on_untrusted_frame(Instant now) { camera_seen_at_ = now; }
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
 
   // Why the relay sends no plans, if that is known. It only goes into the log.

@@ -69,6 +69,20 @@ TEST(FrozenParts, ASoundCameraPassesThoughItsSceneIsStillDimAndQuiet) {
   }
 }
 
+TEST(FrozenParts, AColouredLineOnAGreyPictureIsNoFrozenColour) {
+  jpeg::FrameFilter filter(jpeg::Camera::kSensor);
+  Random sensor(1);
+  for (int frame = 0; frame < kFrames; ++frame) {
+    std::string rgb;
+    for (int i = 0; i < kWidth * kHeight; ++i) {
+      const bool is_line = std::abs(i % kWidth - 165 - i / kWidth * 7 / 24) < 2;
+      rgb += is_line ? "\xff\1\1" : std::string(3, static_cast<char>(sensor()));
+    }
+    std::string file = compress(rgb, {.width = kWidth, .height = kHeight, .across = 1});
+    ASSERT_TRUE(filter.clean(file)) << frame;
+  }
+}
+
 TEST(FrozenParts, ARestartTrustsNoneOfAStuckDriversBuffers) {
   jpeg::FrameFilter filter(jpeg::Camera::kSensor);
   for (std::uint64_t turn = 0; turn < 64; ++turn) {

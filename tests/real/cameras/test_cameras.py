@@ -54,6 +54,12 @@ def test_a_camera_that_is_stuck_from_the_start_never_drives(site):
     assert stuck.metres() == 0
 
 
+def test_a_sound_cameras_first_pictures_are_no_silence(site):
+    robot = site.robot(top=SENSOR, setup=NOISY).drives()
+    _, told, since = robot.said().partition("first 32 different pictures")
+    assert told and "no fresh frames" not in since
+
+
 @pytest.mark.parametrize("torn", ["old[:old_cut] + new[new_cut:]",
                                   "new[:2625] + old[2625:2689] + new[2689:]"])
 def test_an_old_start_or_patch_drives_nobody(site, torn):
