@@ -164,8 +164,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A holed JPEG spoilt every frame that carried it as a past one](damaged-frame-spoils-later-ones.md) | fixed |
 | [A relay could keep asking for a frame that never came](slow-camera-is-never-asked.md) | fixed |
 | [A second publisher on a sensor's topic steered the robot](second-camera-steers-robot.md) | fixed |
+| [A sound camera was called silent at each start](sound-camera-halts-each-start.md) | fixed |
 | [A stuck camera passed with each new Huffman table](stuck-jpeg-with-own-tables-drives.md) | fixed |
 | [A stuck camera that kept stamping its last picture drove a robot 5 m](frozen-camera-drives.md) | fixed |
+| [A thin coloured line on a grey picture stopped a sound robot](coloured-line-stops-grey-camera.md) | fixed |
 | [A very fast camera wraps the robot's table of frames](fast-camera-wraps-frame-table.md) | fixed |
 | [A whole frame that looked torn was refused while the scene stood still](whole-frame-refused-for-ever.md) | fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md) |
 | [A whole progressive JPEG was cut, and then refused as cut](whole-progressive-jpeg-cut.md) | fixed |
