@@ -106,8 +106,7 @@ class HttpServer {
                      [this, client](error_code error, std::size_t) {
                        if (error) return;
                        HttpReply reply = guarded([&] { return reply_to(client->request); });
-                       reply.later ? defer(client, std::move(reply.later))
-                                   : send(client, std::move(reply));
+                       reply.later ? defer(client, reply.later) : send(client, std::move(reply));
                      });
   }
 
