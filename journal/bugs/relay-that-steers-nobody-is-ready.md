@@ -8,7 +8,7 @@ Area: status. Status: fixed.
 
 **Cause.** Readiness did not look at catching up.
 
-**Fix.** It does, as do `relay_open`, the relay's state and the robot's trouble. The robot's own log still says that the relay has
-no server, since the protocol has no other cause.
+**Fix.** It does, as do `relay_open`, the relay's state and the robot's trouble. The protocol has one cause for both, so the
+robot's own log now names both.
 
 **Test.** `OneVerdict.ARelayThatCatchesUpIsNotOpenAndItsRobotsLackNoServer`, and `tests/real/status/test_facts.py`.

@@ -13,7 +13,7 @@ constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
     {Hindrance::LOG_FAILED, "the log's disk fails or is full"},
     {Hindrance::LOG_STALLED, "the log's disk has stalled"},
     {Hindrance::NO_RELAY, "no relay answers"},
-    {Hindrance::NO_SERVERS, "the relay has no server for this robot"},
+    {Hindrance::NO_SERVERS, "the relay has no server for this robot, or is catching up on orders"},
     {Hindrance::NO_TURN, "it is not this robot's turn"},
     {Hindrance::BASE_NOT_AT_REST, "the base does not report that it is at rest"},
     {Hindrance::COMMANDS_LATE, "the motor loop is late on every tick"},

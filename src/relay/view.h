@@ -136,6 +136,7 @@ struct View {
   int cells = 0;      // The relays that steer, as far as this one knows.
   bool open = false;  // It has servers and is not draining.
   bool draining = false;
+  bool site_has_slots = false;    // Some relay hears a server.
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
   int standbys = 0;               // Running robots that would move here if their relay failed.
   std::vector<std::string> standby_names;

@@ -16,8 +16,6 @@ constexpr double kThinLineLoses = 0.03;
 constexpr std::uint32_t kBeyondLineUs = 1000;
 // Sites notice a dead pool at different moments, and the last must not make the first seem cut off.
 constexpr std::uint32_t kHeardLaterByMs = 2000;
-// Of a relay's or a server's start.
-constexpr std::uint64_t kLinkedWithinMs = 10'000;
 
 using Group = std::vector<const ServerState*>;
 

@@ -12,6 +12,9 @@
 
 namespace leash::ops {
 
+// A server has dialled a relay by this long after both have started.
+inline constexpr std::uint64_t kLinkedWithinMs = 10'000;
+
 // The shared servers that any site of a region hears.
 class SharedServers {
  public:

@@ -58,11 +58,14 @@ HttpReply common_reply(std::string_view path, std::string_view unready,
   return {404, "Ask for /healthz, /readyz or /metrics. `leash watch` serves the live page.\n"};
 }
 
-std::string_view unreadiness_of(const RelayState& relay) {
+std::string_view unreadiness_of(const RelayState& relay, const relay::View& view) {
   if (relay.draining()) return "It is draining.\n";
   if (relay.catching_up()) return "It steers no robot, since it may have missed an order.\n";
-  const bool needs_none = in_reserve(relay) || (relay.has_pool() && !wants_slots(relay));
-  return relay.open() || needs_none ? "" : "It has no servers.\n";
+  const bool pool_is_empty =
+      relay.has_pool() && !view.site_has_slots && relay.up_ms() > kLinkedWithinMs;
+  return relay.open() || in_reserve(relay) || (pool_is_empty && !wants_slots(relay))
+             ? ""
+             : "It has no servers.\n";
 }
 
 class RelayEndpoints {
@@ -81,7 +84,7 @@ class RelayEndpoints {
                                        snapshot.view.name, snapshot.at - taken_at_)};
     }
     const RelayState& state = sampler_.states().relays(0);
-    return common_reply(path, unreadiness_of(state),
+    return common_reply(path, unreadiness_of(state, snapshot.view),
                         [&] { return relay_metrics(snapshot, state, sampler_.counts()); });
   }
 

@@ -4,7 +4,7 @@ import socket
 import socketserver
 import threading
 
-from rig import Kserve, free_port, get, isolate, metrics, run, slow, steady, wait_for
+from rig import LEASH, SMALL, Kserve, free_port, get, isolate, metrics, run, slow, steady, wait_for
 from rig.orders import kill
 
 
@@ -53,6 +53,23 @@ def test_a_missing_member_is_named_and_a_relay_that_waits_for_it_is_not_ready(ma
     site.start_relay(1)
     robot.drives()
     assert wait_for(lambda: get(site.addresses[0], "/readyz")[0] == 200, 30)
+
+
+def test_a_relay_with_no_servers_is_ready_only_if_the_whole_pool_is_empty_and_unwanted(make_site):
+    site = make_site(relays=1)
+    site.issue("zone", "pool")
+    kill(site.relays[0])
+    site.start_relay(0)
+    relay = site.addresses[0]
+    assert wait_for(lambda: "no servers" in get(relay, "/readyz")[1], 30), "they may yet dial it"
+    pod = site.spawn("pod", LEASH, "server", site.write(
+        "pod.toml", f'key = "zone.key"\nreplica = "pod"\nrelays = ["{relay}"]\n'
+                    f'[model]\nurl = "{quick_model().url}"\n{SMALL}'))
+    robot = site.robot().drives()
+    pod.terminate()
+    assert wait_for(lambda: "no servers" in get(relay, "/readyz")[1], 30)
+    robot.do("robot.set_task('')")
+    assert wait_for(lambda: get(relay, "/readyz")[0] == 200, 30)
 
 
 def test_a_relay_is_found_at_its_own_http_port_and_is_counted_once_when_dead(make_site):
