@@ -588,6 +588,28 @@ TEST_F(Cluster, APathThatHasGrownTooLongIsNotPutDownToTheModel) {
   EXPECT_GT(status_after(4s)["metres_per_s"], 0);
 }
 
+TEST_F(Cluster, GoalImagesCountInTheRateOfALine) {
+  rig::ShapedLink line(board_, {.mbit_s = 8, .queue = 100, .delay = 10ms});
+  relays_.emplace_back(board_, "a", "a").port.send_over(line, "far");
+  rig::TestServer& server = servers_.emplace_back(
+      board_, server::Options{.name = "far", .slots = 12, .sites = {{"york", {"a"}, 12}}});
+  server.latency = 100ms;
+  server.warm_up();
+  for (int i = 0; i < 8; ++i) {
+    add_robot(500ms);
+    robots_.back().pilot().set_instruction(board_.now(), "go", std::string(50'000, 'g'));
+  }
+  double most_mbit_s = 0;
+  for (int look = 0; look < 20; ++look) {
+    status_after(2s);
+    most_mbit_s =
+        std::max<double>(most_mbit_s, steering().sampler.states().relays(0).line_mbit_s());
+  }
+  EXPECT_GT(most_mbit_s, 2.5);
+  EXPECT_LT(most_mbit_s, 12);
+  EXPECT_GT(steering().sampler.counts().driven_mm, 10'000);
+}
+
 TEST_F(Cluster, PlansThatEndBeforeTheyArriveAreTooShortAndNotMalformed) {
   start(1, 6, 500ms);
   for (rig::TestServer& server : servers_) {

@@ -68,7 +68,11 @@ constexpr double kBookedOfUnnamed = 0.85;
 constexpr double kLeastShare = 0.02;
 constexpr int kSweepsInLacking = 30;
 
-double mbit_of(const RobotLink& robot) { return 8e-6 * robot.frame_bytes(); }
+// Of a request. The goal image crosses the radio once, and the line each time.
+double mbit_of(const RobotLink& robot) {
+  const std::size_t goal_bytes = robot.held.has_goal ? robot.goal().size() : 0;
+  return 8e-6 * (robot.frame_bytes() + static_cast<double>(goal_bytes));
+}
 
 double bytes_with_parity(const RobotLink& robot) {
   const auto pieces = static_cast<std::size_t>(robot.frame_bytes()) / wire::kMaxDatagramBytes;
