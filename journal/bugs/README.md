@@ -948,6 +948,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Two relays with one name hid half of the fleet](two-relays-one-name.md) | fixed |
 | [Two watchers kept a dead fleet driving](two-watchers-keep-dead-fleet-driving.md) | fixed |
 | [With a slowed model, status flapped to well while robots crawled](crawl-flaps-to-well.md) | fixed, with [half-late-answers-stay-green.md](half-late-answers-stay-green.md) |
+| [With goal images, a line of 8 Mbit/s was said to carry about none](goal-images-hide-line-rate.md) | fixed |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
 `Area: guard. Status: current.`
