@@ -13,11 +13,11 @@ when a relay has two addresses.
 
 **Fix.** A member is known by its name, and an entry of `relays` stands for one relay at least. An entry that leads to the relay
 itself proves no other, so such a site confirms no order until its configs list each relay. Nor does a lone relay whose `relays`
-has a name that could stand for more. A keyring whose addresses lead nowhere tells only how many relays there are.
+has a name that could stand for more. A keyring whose several addresses lead nowhere tells only how many relays there are.
 
 **Test.** `Quorum.ConfirmsNothingWhereOnlyANameServerCountsTheRelays`, `CountsNoSecondAddressOfAName` and
-`IsOneRelayWhereTheKeyringListsOne`.
+`WaitsForAKeyringsOnlyAddress`.
 
-**Cost.** A lone relay with an address that does not answer waits 3 s at each start. A second relay that starts with no `relays`,
-and a keyring that lists only the first, takes itself to be alone if the first is down: its files are those of a lone relay behind
-a router.
+**Cost.** A lone relay with an address that does not answer waits 3 s at each start. A lone relay behind a router still waits
+for its keyring's outer address, until its config has `relays = []`. Letting it steer was tried, and undone: a new second relay has the
+same files, and steered through the first one's holds while that one was down.

@@ -261,14 +261,16 @@ TEST_F(Quorum, TakesOnlyTheirNumberFromAKeyringsOuterAddresses) {
   EXPECT_TRUE(confirms());
 }
 
-TEST_F(Quorum, IsOneRelayWhereTheKeyringListsOne) {
+// That address may be its own outer one, or that of a first relay which is down.
+TEST_F(Quorum, WaitsForAKeyringsOnlyAddress) {
   options_.keyring_lists_relays = true;
   listed_ = {"outer"};
   restart("a");
-  EXPECT_FALSE(steers("a"));
+  EXPECT_FALSE(drives_at("a"));
+  EXPECT_THAT(view("a").awaited, ElementsAre("outer"));
+  start_with("a", {}, {.lists_operator = true});
   EXPECT_TRUE(drives_at("a"));
   EXPECT_TRUE(confirms());
-  EXPECT_THAT(hosts_["a"].relay->view(board_.now()).absent_seeds, testing::IsEmpty());
 
   // A second relay that finds the first by that address would not wait after a wipe.
   start_with("a", {"b"}, {.lists_operator = true});

@@ -106,8 +106,10 @@ void Members::add_unmet_relays() {
   std::size_t met = std::ranges::count_if(std::views::keys(others_), [&](const std::string& name) {
     return known_.at(name).address.empty() && known_.at(name).seeds.empty();
   });
-  // Addresses that only outsiders can reach still tell how many relays there are.
-  const bool only_count = keyring_lists_relays_ && hosts.size() == hosts_.size();
+  // Addresses that only outsiders can reach still tell how many relays there are. But a lone one
+  // may be that of a first relay which is down, and to which this one is being added.
+  const bool only_count =
+      keyring_lists_relays_ && hosts.size() > 1 && hosts.size() == hosts_.size();
   if (only_count) met = size();
   for (const std::string& host : hosts | std::views::drop(met)) others_.emplace(host, 0);
   are_seeds_for_outsiders_ = only_count && met >= hosts.size();
