@@ -31,6 +31,8 @@ about and lies outside them is not known, with no reason needed. A loss needs pr
 | Call a mark that is ahead of its segment "not known" | Left. A sound copy that took the mark last, and a disk that zeroed synced blocks, have the same bytes. Both do lack those ticks, and the second must not pass for less. `log copy` gives a copy that lacks none. |
 | Count a running robot's lock as proof that it stands | Left. It is true, but the same bytes would then give two statuses. `at` says it in words, and exits with 3 until the next record. |
 
+A mark that is ahead of its segment has those two readings, and no rule can tell them apart. Checked by a model that did not write it.
+
 Wall clocks still order boots that do not name each other, and date a manifest's lines. Those times are bytes too. Where only they make a gap pass
 for pruning, `verify` says "not known". What formats before 2 lack is made up for in `log/read/old_formats.cpp` alone.
 

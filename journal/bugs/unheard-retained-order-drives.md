@@ -15,4 +15,7 @@ With no flag, only the date could tell. To ask that of every message would lock 
 clock, and refuse a delayed `cancelOrder`. To subscribe again after each message would show the flag in 3.1.1 too, but would make
 pauses wait behind a round trip. Neither was built. `vda/unflagged-old-order-drives` shows what is left.
 
+Those are costs, and no proof. Left to try: ask for a recent date of orders and `stopPause` alone. A delayed `cancelOrder` then
+still acts, and a wrong clock leaves the robot standing, with an error that says why.
+
 **Test.** `test_a_retained_order_that_comes_late_is_not_driven`, `test_a_broker_with_no_mqtt_5_serves_too`.
