@@ -165,7 +165,11 @@ void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
 
   const bool done =
       wire::says_done(plan.named()) && InstructionId{plan.frame().instruction()} == instruction();
-  if (done) fill(*feed_.note(now, Record::kDone).mutable_done(), plan);
+  if (done) {
+    fill(*feed_.note(now, Record::kDone).mutable_done(), plan);
+    // The task ends before this plan could start.
+    tally_.versions.on_plan(tally_.ticks, plan.model_version().name());
+  }
   if (!ports_.plan_admitted(plan, std::get<Instant>(verdict), done)) return;
 
   // One that already has a schedule may still get to drive until this one starts.

@@ -13,7 +13,7 @@ namespace leash::robot {
 class VersionTally {
  public:
   void begin_task();
-  // A plan of that version starts. `ticks` is the robot's count from its boot.
+  // A plan of that version starts, or ends the task. `ticks` is the robot's count from its boot.
   void on_plan(std::uint64_t ticks, const std::string& version);
   void add(wire::VersionWork::Count what, std::uint64_t amount = 1);
   // The robot has had its task, and been free to move, for one more tick.

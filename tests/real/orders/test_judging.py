@@ -98,3 +98,17 @@ def test_a_mirrored_canary_finishes_no_task_and_is_named(site):
     assert 0 < sound["mean_task_s"] * sound["tasks_done"] <= most_s
     assert 0 < sound["robot_s"] <= most_s
     assert 0 < mirrored["metres"] < robots[1].metres()
+
+
+def test_tasks_that_a_model_ends_at_their_first_frame_are_counted(site):
+    def plan(inputs):
+        time.sleep(0.03)
+        return {"actions": steady(0.5), "done": inputs["prompt"][0].startswith(b"bay")}
+
+    site.server(Kserve(plan).url)
+    robot = site.robot().drives()
+    assert wait_for(lambda: rows(site, "versions"), 30)
+    for task in range(3):
+        robot.do(f"robot.set_task('bay {task}')")
+        assert wait_for(lambda: len(robot.events("end")) == task + 2, 30)
+    assert wait_for(lambda: rows(site, "versions").get("nav/1", {}).get("tasks_done") == 3, 20)
