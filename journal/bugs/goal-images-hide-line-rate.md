@@ -14,3 +14,7 @@ Area: status. Status: fixed.
 
 **Cost.** That test's eight robots, on a full line, drive 93 m in 40 s, and drove 132 m. They are now rationed as robots with frames of that
 size are. The rate that is learnt is cautious either way: about 4 Mbit/s of the 8.
+
+**Gain and cost.** On a line of 65 Mbit/s, over four seeds, 40 robots with plain frames now drive
+187 m beside 40 with goals, where they drove 70: see `Sites.GoalImagesCountOnAThinLine`. A fleet of
+80 that all have goals drives 340 m, where it drove 423. That cost was not traced.

@@ -41,6 +41,27 @@ TEST(Sites, AStandbyInheritsTheSlotsOfItsOwnSitesRelay) {
   EXPECT_GT(metres_at(run, "calm"), 0.85 * metres_at(sharing(keys, 36), "calm"));
 }
 
+TEST(Sites, GoalImagesCountOnAThinLine) {
+  for (int seed = 1; seed <= 2; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 8
+      duration_s = 8
+      places = [{name = "site", line_mbit_s = 65}, {name = "zone", relays = 0}]
+      paths = [{between = ["site", "zone"], round_trip_ms = 14}]
+      robots = [
+        {place = "site", name = "goals", count = 40, trip_m = [99], frame_kb = 2, goal_kb = 46},
+        {place = "site", name = "plain", count = 40, trip_m = [99], frame_kb = 48}]
+      [[servers]]
+      place = "zone"
+      count = 8
+      batch = 16
+      batch_cost = 0.1
+      median_ms = 42
+      tail_share = 0)");
+    for (const auto& [name, group] : run.report.groups) EXPECT_GT(group.metres, 135) << name;
+  }
+}
+
 TEST(Sites, AThinLineIsKeptFullAndDoesNotOverflow) {
   double metres = 0;
   for (int seed = 1; seed <= 8; ++seed) {
