@@ -93,10 +93,10 @@ bool Account::hangs_again(Instant sent) const {
   return sent > first_hang_ && sent - kUsageLasts < last_hang_;
 }
 
-void Account::owe_a_metre(double plan_m) {
+void Account::owe_a_metre(double plan_m, double part) {
   const double turning_m = std::clamp(plan_m / 2, kTurningM, kMostTurningM);
   began_trip_ = !under_way();
-  owed_m_ = std::max(under_way() ? 0 : turning_m, advanced_m_) + kMetre;
+  owed_m_ = std::max(under_way() ? 0 : part * turning_m, advanced_m_) + part * kMetre;
 }
 
 void Account::settle(Instant now, double over, double most_credit) {

@@ -33,9 +33,9 @@ class Account {
   [[nodiscard]] bool hangs_again(Instant sent) const;
   [[nodiscard]] const Usage& usage() const { return usage_; }
 
-  // A turn begins, and is to take the robot a metre further.
+  // A turn begins, and is to take the robot a metre further, or that `part` of one.
   // One plan takes it `plan_m` at full speed.
-  void owe_a_metre(double plan_m = 0);
+  void owe_a_metre(double plan_m = 0, double part = 1);
   // It loses the rest of that metre, and any head start for turning round.
   void waive_metre() {
     owed_m_ = 0;

@@ -35,7 +35,7 @@ class Shares {
  private:
   // For a metre within the longest wait, even if it never stood.
   [[nodiscard]] bool is_too_slow(const RobotLink& robot) const {
-    return robot.prospect.metre_s > max_wait_s_;
+    return robot.prospect.metre_s > robot.timing.owed_m() * max_wait_s_;
   }
 
   double max_wait_s_;
