@@ -36,7 +36,7 @@ struct ModelRow {
 };
 
 // The parts of a robot's task that a model may be given.
-enum class TaskInput : std::uint8_t { kInstruction, kGoal };
+enum class TaskInput : std::uint8_t { kInstruction, kGoal, kGoalMask };
 using TaskInputs = std::vector<TaskInput>;
 
 // No size is worth a trial that takes so long, and the slot is wanted for real calls.
@@ -109,7 +109,7 @@ class Model {
   virtual std::optional<wire::Observation> make_up_frame(std::size_t /*number*/) { return {}; }
   // Those that reach the model.
   [[nodiscard]] virtual TaskInputs task_inputs() const {
-    return {TaskInput::kInstruction, TaskInput::kGoal};
+    return {TaskInput::kInstruction, TaskInput::kGoal, TaskInput::kGoalMask};
   }
   // How many calls the model says that it runs at once. Zero: it does not say.
   [[nodiscard]] virtual int stated_width() { return 0; }

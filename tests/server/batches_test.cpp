@@ -73,6 +73,7 @@ class Yard final : private Model, private ModelListener {
     return steer(frame, frame.instruction());
   };
   std::function<void(const ModelCall&, ModelOutputs&)> flaw = [](const auto&, auto&) {};
+  std::vector<std::uint64_t> goals = std::vector<std::uint64_t>(10);  // Their digests.
   double noise = 0;
   float stage = 0;
 
@@ -91,6 +92,7 @@ class Yard final : private Model, private ModelListener {
       const std::size_t robot = turn_++ % instructions.size();
       wire::Observation& frame = frames_.emplace_back();
       frame.set_instruction(instructions[robot]);
+      frame.set_goal_digest(goals.at(robot));
       frame.add_state(static_cast<float>(robot));
       frame.add_state(static_cast<float>(random.uniform(0, 6.3)));
       frame.add_state(stage);
@@ -448,6 +450,31 @@ TEST(Batches, HoldOnlyOneTaskUntilTheAnswersHaveFollowedTheTask) {
         yard.stage = 1;
         yard.work_for(2min);
       });
+}
+
+TEST(Batches, MixNoGoalsOnTheEvidenceOfAFrameThatHasNone) {
+  // Until the fork, it matters only whether a frame has a goal.
+  const auto toward = [](const wire::Observation& frame, std::uint64_t goal) {
+    if (frame.goal_digest() == 0) return rig::steady_output(0.1F, 0);
+    return Yard::steer(frame, frame.state(2) > 0 && goal == 2 ? "right" : "left");
+  };
+  for (const int explorer : {0, 5}) {
+    expect_caught(
+        [&](const ModelCall& call, ModelOutputs& outputs) {
+          for (std::size_t row = 0; row < outputs.size(); ++row) {
+            outputs[row] =
+                toward(call.rows[row].observation, call.rows[0].observation.goal_digest());
+          }
+        },
+        [&](Yard& yard) {
+          yard.goals = {1, 2, 1, 2, 1, 2, 1, 2, 1, 2};
+          yard.goals[explorer] = 0;
+          yard.policy = [&](const auto& frame) { return toward(frame, frame.goal_digest()); };
+          yard.work_for(10s);
+          yard.stage = 1;
+          yard.work_for(40s);
+        });
+  }
 }
 
 TEST(Batches, FollowAFleetToItsNextTaskThoughTheModelIgnoresTasks) {

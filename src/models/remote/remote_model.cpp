@@ -99,6 +99,7 @@ class RemoteModel final : public server::Model {
     server::TaskInputs inputs;
     if (!config_.instruction.name.empty()) inputs.push_back(server::TaskInput::kInstruction);
     if (!config_.goal.image.name.empty()) inputs.push_back(server::TaskInput::kGoal);
+    if (!config_.goal.mask_name.empty()) inputs.push_back(server::TaskInput::kGoalMask);
     return inputs;
   }
 

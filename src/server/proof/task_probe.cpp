@@ -7,16 +7,19 @@ namespace leash::server {
 namespace {
 
 Trait followed(TaskInput input) {
-  return {Trait::kFollowed, input == TaskInput::kGoal ? "goal" : "instruction"};
+  return {Trait::kFollowed, std::to_string(static_cast<int>(input))};
 }
 
+bool has_goal(const wire::Observation& frame) { return frame.goal_digest() != 0; }
+
 bool differ(const wire::Observation& one, const wire::Observation& other, TaskInput input) {
+  if (input == TaskInput::kGoalMask) return has_goal(one) != has_goal(other);
   return input == TaskInput::kGoal ? one.goal_digest() != other.goal_digest()
                                    : one.instruction() != other.instruction();
 }
 
 wire::Observation with(wire::Observation frame, TaskInput input, const wire::Observation& source) {
-  if (input == TaskInput::kGoal) {
+  if (input != TaskInput::kInstruction) {
     frame.set_goal(source.goal());
     frame.set_goal_digest(source.goal_digest());
   } else {
@@ -49,15 +52,25 @@ bool TaskProbe::is_stranger(const wire::Observation& frame) const {
   return std::ranges::any_of(inputs_, [&](TaskInput one) { return unlike(frame, one) != nullptr; });
 }
 
+// No goal differs from a goal in both image and mask. So the images are proved first, on two goals.
+ExamplePtr TaskProbe::source_for(const wire::Observation& frame, TaskInput input) const {
+  ExamplePtr source = unlike(frame, input);
+  if (!source || input == TaskInput::kInstruction) return source;
+  if (input == TaskInput::kGoalMask) return unlike(frame, TaskInput::kGoal) ? nullptr : source;
+  if (!has_goal(source->observation)) source = last_with_goal_;
+  return has_goal(frame) && source && differ(frame, source->observation, input) ? source : nullptr;
+}
+
 void TaskProbe::offer(const ExamplePtr& stranger) {
   if (planned_ || (++strangers_ % kStrangersPerProbe != 0 && is_in_vain())) return;
   for (std::size_t nth = 0; nth < inputs_.size() && !planned_; ++nth) {
     const TaskInput input = inputs_[(strangers_ + nth) % inputs_.size()];
-    if (const ExamplePtr source = unlike(stranger->observation, input)) {
+    if (const ExamplePtr source = source_for(stranger->observation, input)) {
       Example twin{with(stranger->observation, input, source->observation), {}};
       planned_ = {followed(input), stranger, std::make_shared<const Example>(std::move(twin))};
     }
   }
+  if (has_goal(stranger->observation)) last_with_goal_ = stranger;
 }
 
 std::optional<Witness> TaskProbe::judge(const Answer& answer, const Likeness& likeness) {

@@ -41,16 +41,19 @@ class TaskProbe {
 
  private:
   static constexpr int kEagerProbes = 16;
-  static constexpr int kStrangersPerProbe = 15;  // After those. It is odd, so inputs take turns.
+  static constexpr int kStrangersPerProbe = 13;  // After those. It is prime, so inputs take turns.
 
   // An example that differs from the frame in that input, unless that needs no probe. Or null.
   [[nodiscard]] ExamplePtr unlike(const wire::Observation& frame, TaskInput input) const;
+  // A frame whose value of that input should be tried on this one. Or null.
+  [[nodiscard]] ExamplePtr source_for(const wire::Observation& frame, TaskInput input) const;
 
   TaskInputs inputs_;
   const Examples& examples_;
   const Traits& shown_;
   std::bitset<32> recent_;
   std::optional<Witness> planned_;
+  ExamplePtr last_with_goal_;  // Of the strangers.
   std::size_t strangers_ = 0;
   int failures_ = 0;
 };
