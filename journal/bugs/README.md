@@ -93,6 +93,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A canary behind one URL kept batches from being proved](canary-split-undoes-batches.md) | fixed |
 | [A failed batch now and then put off the largest size's retest](retest-put-off-for-ever.md) | fixed |
 | [A fleet stood for two seconds when its batch size fell](smaller-batch-sheds-frames.md) | fixed |
+| [A frame with no goal proved that a model follows each row's goal](batch-obeys-first-rows-goal.md) | fixed |
 | [A model caught mixing rows was retried until it passed](batch-proof-retries-until-lucky.md) | fixed |
 | [A model that read one prompt for a whole batch was proved](batch-obeys-first-rows-task.md) | fixed |
 | [A model that was seen to mix up rows kept its batches, and passed `--check`](caught-mixer-keeps-its-batches.md) | fixed |
@@ -504,6 +505,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Reloads from a signal's handler](reloads-from-signals.md) | fixed |
 | [Some reported versions were logged as another](version-misread.md) | fixed |
 | [Sound models and robots were blamed or turned away](false-words-about-models.md) | fixed |
+| [Tasks that a model ended at their first frame were missing from status](task-done-at-once-is-not-counted.md) | fixed |
 | [Under a speed limit, a model was told steps that the robot did not drive](committed-steps-ignore-speed-limit.md) | fixed |
 | [With `batch = true`, a `batched` policy got two dimensions for the rows](batch-key-doubles-served-dimension.md) | fixed |
 | [With a 350 ms model, a waypoint path of 15 cm never drives](short-path-never-drives.md) | fixed |
@@ -792,6 +794,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One faster server, added to a short pool, made the fleet drive less far](faster-server-slows-fleet.md) | fixed |
 | [One pinned robot took a small pool from every other steering relay](one-pin-starves-other-cell.md) | fixed |
 | [One robot at a partitioned relay kept the only slot](one-robot-keeps-last-slot.md) | fixed |
+| [Robots that could not soon make a metre kept a short pool](slow-limit-holds-the-pool.md) | fixed |
 | [With plans shorter than the expiry, a robot stopped after every plan](plan-shorter-than-expiry.md) | fixed |
 | [With two steering relays, robots took turns while most slots idled](split-site-lends-by-weight.md) | fixed |
 
