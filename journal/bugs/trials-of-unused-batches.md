@@ -14,3 +14,6 @@ But a server then gives up good batches on a guess.
 **Ruled out.** Each of the changes in [urgency.md](../urgency.md) to ranking, waiting, sending ahead and judging a size was switched off by itself, and none moved the metres.
 
 **Not built.** A server could put off every repeated trial while no relay has asked for a batch.
+
+**Narrowed.** Such trials now get [0.25% of a slot](../checked-batches.md#batches-that-are-not-worth-their-trials). Those nine seeds pass, as do seeds 9930000 to 9930059.
+Site 78 of `bench/sites.py` still drives 8,589 m, against 8,952 with single calls. That was not traced.
