@@ -121,6 +121,20 @@ TEST_F(Pooled, ALineIsThinOnlyIfMostServersQueue) {
   EXPECT_EQ(json["sites"][1]["line"], "well");
 }
 
+TEST_F(Pooled, ALineIsThinWhicheverRelayItsLossesStrike) {
+  RelayState& standby = *states_.add_relays() = relay(0);
+  standby.set_name("standby");
+  standby.clear_robots();
+  for (RelayState* struck : {&relay(0), &standby}) {
+    const auto lose = [&](float share) {
+      for (ServerState& server : *struck->mutable_servers()) server.set_loss(share);
+    };
+    EXPECT_THAT(region_after([&] { lose(0.3F); }).dump(), testing::HasSubstr("line_thin"))
+        << struck->name();
+    lose(0);
+  }
+}
+
 TEST_F(Pooled, ASitesOwnPageHasTheVerdictThatTheRegionGivesIt) {
   for (RelayState& one : *states_.mutable_relays()) one.mutable_site()->set_name("leeds");
   region_after([] {});

@@ -56,12 +56,20 @@ Line line_to_none(const States& states, const SharedServers& region, bool takes_
 }
 
 Line measure(const Group& servers, const States& states) {
+  // Traffic is periodic, so a full line may drop only one relay's packets.
+  std::map<std::string_view, float> worst_loss;
+  for (const RelayState& relay : states.relays()) {
+    for (const ServerState& server : relay.servers()) {
+      float& worst = worst_loss[server.name()];
+      if (!is_silent(&server)) worst = std::max(worst, server.loss());
+    }
+  }
   std::vector<double> round_trips, queued, losses;
   for (const ServerState* server : servers) {
     if (is_silent(server)) continue;
     round_trips.push_back(server->round_trip_us() / 1e6);
     queued.push_back(round_trips.back() - server->least_round_trip_us() / 1e6);
-    losses.push_back(server->loss() > 0 ? server->loss() : 0);
+    losses.push_back(worst_loss[server->name()]);
   }
   if (round_trips.empty()) return {};
   Line line{.round_trip_s = lower_quartile(round_trips),
