@@ -356,6 +356,23 @@ TEST_F(DispatchBridgeTest, ASecondPublishersRepeatStartsNoEndedTaskAfterARestart
   EXPECT_TRUE(repeats_until("refused"));
 }
 
+TEST_F(DispatchBridgeTest, AnEndIsToldOnlyOnceARestartWouldKnowOfIt) {
+  begin();
+  give(R"({"id": "b", "instruction": "to dock 2"})");
+  ASSERT_TRUE(reaches(0.5));
+  const std::filesystem::path note = site.folder() / "log/ros_publishers.json";
+  ASSERT_TRUE(eventually([&] {
+    std::error_code rewritten;
+    return remove(note) && create_directory(note, rewritten);
+  }));
+  give(R"({"id": "b", "cancel": true})");
+  ASSERT_TRUE(says("a restart now would forget"));
+  ASSERT_TRUE(reaches(0));
+  EXPECT_FALSE(has("b", "cancelled"));
+  remove(note);
+  EXPECT_TRUE(becomes("b", "cancelled"));
+}
+
 TEST_F(DispatchBridgeTest, AQueuedTaskWithAnOlderIdIsRefused) {
   begin();
   EXPECT_THAT(

@@ -1,0 +1,1 @@
+../bases/wheels.py
