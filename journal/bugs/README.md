@@ -925,6 +925,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One dead relay was counted twice](dead-relay-counted-twice.md) | fixed |
 | [One key at two relays was missed](doubled-key-on-two-relays-is-missed.md) | fixed |
 | [One lost datagram made a server's clean stop a fault](lost-drain-is-a-death.md) | fixed |
+| [One relay's link stood for the whole line](one-relays-link-hides-thin-line.md) | fixed |
 | [Open timelines blocked the watcher](timelines-block-the-watcher.md) | fixed |
 | [Parked robots made a fault a warning](parked-robots-dilute-fault.md) | fixed |
 | [Plans of no speed were blamed on a short pool](standing-model-is-blamed-on-pool.md) | fixed |
