@@ -598,6 +598,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
+| [A log that was restored onto a new disk brought back an old pin](restored-log-brings-back-old-pin.md) | fixed |
 | [A log's group could not copy it after an order](group-cannot-copy-log-after-order.md) | fixed |
 | [A long `orderId` gave all its tasks one name](long-order-id-names-tasks-alike.md) | fixed |
 | [A lost position was logged as the fleet manager's limit](lost-position-blames-fleet-manager.md) | fixed |
@@ -868,6 +869,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A clean exit that no relay heard was called a death](farewell-unheard.md) | fixed |
 | [A dead shared replica removed a site's fault from the region's verdict](shared-loss-hides-sites-fault.md) | fixed |
 | [A dead site ranked below a site with one dead robot](dead-site-not-ranked-worst.md) | fixed |
+| [A driving robot behind an unseen relay was called silent](unseen-relays-robot-called-dead.md) | fixed |
 | [A failover reset a local stop's age](failover-resets-stop-age.md) | fixed |
 | [A fault became a warning when a halted robot died](death-of-halted-robot-ends-fault.md) | fixed |
 | [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
@@ -875,6 +877,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lost robot was shown where it had been, or at the origin, and the page could not find it](lost-position-is-given-as-fresh.md) | fixed |
 | [A lost second radio was a fault](radio-down-called-a-fault.md) | fixed |
 | [A model that failed every call, or hung while idle, counted as well](ready-while-failing.md) | fixed |
+| [A moved log was called a full disk](moved-log-called-full-disk.md) | fixed |
 | [A parked robot stayed creeping](parked-robot-creeps.md) | fixed |
 | [A parked robot that could not drive was named nowhere](parked-robot-with-dead-base-is-well.md) | fixed |
 | [A parked robot's disk filled unseen](parked-robot-hides-full-disk.md) | fixed |

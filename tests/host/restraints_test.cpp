@@ -441,6 +441,30 @@ TEST_F(RestraintsTest, AnOldOrEmptySecondCopyHidesNoLaterNote) {
   EXPECT_THAT(boot().at_start().version, HasSubstr("cannot be read"));
 }
 
+TEST_F(RestraintsTest, APinFromAReplacedDiskNeverPassesForTheLater) {
+  namespace fs = std::filesystem;
+  const auto boot = [&] {
+    restart();
+    return SavedPin(*restraints, {}, [](const std::string&) {});
+  };
+  const fs::path backup = disk.path() / "backup";
+  const std::array copies{disk.path() / "model_pin", spare / "model_pin"};
+  for (const fs::path& restored : copies) {
+    for (const std::string then : {"withdrawn", "new"}) {
+      for (int run = 0; run < 3; ++run) boot().save({then});
+      restraints.reset();
+      fs::rename(restored, backup);
+      for (const fs::path& copy : copies) fs::remove(copy);
+      boot().save({"new"});
+      restraints.reset();
+      fs::rename(backup, restored);
+      EXPECT_THAT(boot().at_start().version, HasSubstr(then == "new" ? then : "cannot be read"));
+      boot().save({"anew"});
+      EXPECT_EQ(boot().at_start().version, "anew");
+    }
+  }
+}
+
 TEST_F(RestraintsTest, AHoldWaitsForNoOtherFile) {
   spare.clear();
   restart();

@@ -33,6 +33,17 @@ TEST_F(Absence, ADeadRelaysKeyringIsNotHeldAgainstALaterOne) {
   EXPECT_THAT(next()["findings"].dump(), Not(HasSubstr("keyrings_differ")));
 }
 
+TEST_F(Absence, ARobotInABriefStopIsLeftOutWithItsUnseenRelay) {
+  RobotState& stopped = *relay(1).mutable_robots(0);
+  stopped.set_motion(wire::HALTED);
+  stopped.mutable_telemetry()->set_hindrance(log::Hindrance::LOCAL_STOP);
+  next();
+  kill_last_relay();
+  for (int round = 0; round < 90; ++round) next();
+  EXPECT_THAT(next()["findings"].dump(), Not(HasSubstr("robots_unheard")));
+  EXPECT_EQ(next_verdict(), "warning relays_unseen");
+}
+
 TEST_F(Absence, AServerThatNoRobotTriesIsNotKnownToBeSlowStill) {
   first_servers(20, [](ServerState& server) {
     server.set_health(kSlow);

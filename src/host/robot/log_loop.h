@@ -39,7 +39,8 @@ class LogLoop {
   }
 
  private:
-  void measure_space() { bytes_free_ = disk_.free_bytes().value_or(0); }
+  // A folder that was moved cannot be measured. If the disk has failed, the next write says so.
+  void measure_space() { bytes_free_ = disk_.free_bytes().value_or(bytes_free_); }
 
   io::Disk& disk_;
   log::Writer writer_;

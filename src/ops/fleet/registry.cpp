@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "ops/fleet/pools.h"
+#include "ops/fleet/trouble.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -69,7 +70,7 @@ auto authority(const ServerState& server, Instant heard) {
 
 // Such a robot is not taken to be well just because its relay has gone out of sight.
 bool stood_in_trouble(const RobotState& robot) {
-  return robot.motion() == wire::HALTED ||
+  return (robot.motion() == wire::HALTED && !is_brief_stop(robot)) ||
          (robot.motion() == wire::WAITING && robot.cause() > wire::NO_TURN);
 }
 bool stood_in_trouble(const ServerState& /*server*/) { return false; }

@@ -12,6 +12,8 @@
 namespace leash::ops {
 namespace {
 
+// A robot may stand under its local stop to let another pass, but not for this long.
+constexpr std::uint32_t kLongestBriefStopMs = 60'000;
 constexpr double kLowDiskHours = 48;
 constexpr double kFullDiskS = 60;
 
@@ -266,6 +268,12 @@ Versions versions_in(const States& states) {
     }
   }
   return versions;
+}
+
+bool is_brief_stop(const RobotState& robot) {
+  const auto reason = robot.telemetry().hindrance();
+  return (reason == log::Hindrance::LOCAL_STOP || reason == log::Hindrance::AWAITS_NODES) &&
+         robot.halted_ms() <= kLongestBriefStopMs;
 }
 
 std::optional<std::string> hindrance_of(const RobotState& robot) {

@@ -41,6 +41,8 @@ struct Trouble {
 // Of the models of the servers that are heard. They point into `states`.
 Versions versions_in(const States& states);
 
+// Whether a halted robot's stop is still of the kind that ordinary work brings.
+bool is_brief_stop(const RobotState& robot);
 // What the robot itself says keeps it from using a plan.
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.

@@ -216,25 +216,30 @@ Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
 
 Result<std::string> Restraints::open_note(const std::string& file) {
   Result<Note> note = read_numbered(first_.disk, file);
-  std::uint64_t last = note ? note->number : 0;
+  // With no spare the disk may be new, and a backup of the old one may hold any number.
+  std::uint64_t last = Note::begin_series(entropy());
   // The spare is written first, so it is the later, unless it was restored or could not be written.
   if (may_have(spare_at_start_.get(), file)) {
     Result<Note> spare = read_numbered(*spare_at_start_, file);
+    const Note first = note.value_or(Note());
     // An older release wrote no number. A text that could not have had one is damaged.
-    const bool is_older = spare && spare->number < last && spare->to_file() != spare->text;
-    const bool in_doubt =
-        (!spare || !note || spare->text != note->text) && may_have(&first_.disk, kSpareIsBehind);
-    last = std::max(last, spare ? spare->number : 0);
+    const bool is_numbered = spare && spare->number != 0;
+    const bool unrelated = is_numbered && first.number != 0 && spare->series() != first.series();
+    const bool is_older =
+        spare && !unrelated && spare->number < first.number && spare->to_file() != spare->text;
+    const bool in_doubt = (!spare || !note || spare->text != note->text) &&
+                          (unrelated || may_have(&first_.disk, kSpareIsBehind));
+    if (is_numbered && !unrelated) last = std::max(first.number, spare->number);
     if (!is_older) note = in_doubt ? fail("its two copies differ") : std::move(spare);
   }
   const std::lock_guard lock(flags_mutex_);
-  last_note_ = std::max(last_note_, last);
+  last_numbers_.try_emplace(file, last);
   return TRY(std::move(note)).text;
 }
 
 void Restraints::set_note(const std::string& file, std::string text) {
   const std::lock_guard lock(flags_mutex_);
-  if (notes_[file].text != text) notes_[file] = {std::move(text), ++last_note_};
+  if (notes_[file].text != text) notes_[file] = {std::move(text), ++last_numbers_[file]};
   changed_.ring();
 }
 
