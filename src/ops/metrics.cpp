@@ -146,7 +146,7 @@ void add_servers(Exposition& metrics, const RelayState& state) {
   for (const ServerState& server : state.servers()) {
     if (server.lent() == 0) continue;
     metrics.add("relay_servers", "Servers that lend this relay a slot.", 1,
-                labels_of(server, server.health()));
+                labels_of(server, health_of(server)));
   }
   const auto [lent, busy] = slots_of(state);
   metrics.add("relay_slots", "Slots lent to this relay.", lent);

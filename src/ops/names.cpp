@@ -69,6 +69,7 @@ std::size_t health_of(const ServerState& server) {
   // A relay takes a silent server for a cold one first.
   const bool cold = server.health() == kCold;
   if (server.silent_ms() > (cold ? kUnheardAfterMs / 2 : kUnheardAfterMs)) return kServerUnheard;
+  if (server.health() == static_cast<std::uint32_t>(relay::ServerHealth::kUnreached)) return kLate;
   return std::min<std::size_t>(server.health(), kServerUnheard - 1);
 }
 

@@ -16,7 +16,7 @@ inline constexpr auto kRobotStates = std::to_array<std::string_view>(
     {"parked", "waiting", "driving", "braking", "halted", "unheard", "held", "signed_off"});
 inline constexpr std::size_t kUnheard = 5, kHeld = 6, kSignedOff = 7;
 // Those of relay::ServerHealth, one for a server that no relay hears, and one for a server whose
-// calls are late for what may be the radio's fault.
+// calls are late for what may be the fault of the radio, or of its path.
 inline constexpr auto kServerHealths =
     std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard", "late"});
 inline constexpr std::size_t kCold = 1, kSlow = 2, kWrong = 3, kServerUnheard = 4, kLate = 5;

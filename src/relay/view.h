@@ -67,7 +67,8 @@ struct SignedOff {
   wire::SignOff sign_off;
 };
 
-enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };
+// The calls of one that is unreached are lost or held up on their way, though its offers come.
+enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong, kUnreached };
 
 struct ServerView {
   std::string name;

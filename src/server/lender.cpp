@@ -7,6 +7,7 @@
 #include "server/lending.h"
 #include "server/sharing.h"
 #include "wire/stamp.h"
+#include "wire/tasks.h"
 #include "wire/throttle.h"
 
 namespace leash::server {
@@ -27,6 +28,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       boot_(seed),
       shadow_(options.shadow),
       wants_running_(options.wants_running),
+      tasks_(options.tasks),
       asks_verdict_(options.asks_verdict),
       next_lending_(now) {
   set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
@@ -198,6 +200,7 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_timed(model_.timed());
   offer.set_follows_places(true);
   offer.set_wants_running(wants_running_);
+  offer.set_tasks(tasks_);
   offer.set_asks_verdict(asks_verdict_);
   if (sites_.shared()) {
     offer.set_worth(static_cast<float>(worth_to(to)));
@@ -212,6 +215,10 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   to.channel.describe(now, *offer.mutable_intake());
   offer.set_path_us(wire::to_wire(to.path.get()));
   slots_.describe(now, to.link(), offer);
+}
+
+bool Lender::offers_to_take(const wire::Observation& frame) const {
+  return (!wants_running_ || frame.has_running()) && wire::includes(tasks_, !frame.goal().empty());
 }
 
 void Lender::send_offer(Instant now, Borrower& to) {

@@ -55,7 +55,7 @@ class Lender {
   [[nodiscard]] bool has_model() const { return has_model_; }
   [[nodiscard]] bool serving() const { return has_model_ && !leaving(); }
   [[nodiscard]] bool benched() const { return is_benched(borrowers_); }
-  [[nodiscard]] bool wants_running() const { return wants_running_; }
+  [[nodiscard]] bool offers_to_take(const wire::Observation& frame) const;
   [[nodiscard]] bool is_shadow() const { return shadow_; }
   [[nodiscard]] bool leaving() const { return farewell_.said(); }
   [[nodiscard]] Instant drain_began() const { return farewell_.said_at(); }
@@ -81,6 +81,7 @@ class Lender {
   std::uint64_t boot_;
   bool shadow_;
   bool wants_running_;
+  wire::Offer::Tasks tasks_;
   bool asks_verdict_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;

@@ -51,6 +51,7 @@ struct ModelCall {
   // nobody.
   bool trial = false;
   bool may_compile = false;  // It is the first trial of its size, so it has no budget.
+  bool slow_frame = false;   // If the call is late, that says nothing of the model's pace.
 };
 
 // Why a row has no answer.

@@ -23,6 +23,7 @@ struct Options {
   int slots = 1;
   int max_batch = 1;           // The most rows in one call: see models::Config.
   bool wants_running = false;  // The model takes wire::Observation::running.
+  wire::Offer::Tasks tasks = wire::Offer::ANY;
   Warn warn = [](const std::string&) {};
   std::vector<wire::Site> sites;  // That share it. If there are any, `relays` is not used.
   std::string home;               // The one that it stands at, if any.

@@ -32,6 +32,18 @@ double planned(const wire::Site& site) {
 // Any relay may send any number.
 double sane(float slots) { return slots > 0 ? std::min<double>(slots, wire::kMostSiteSlots) : 0; }
 
+// With those of the site's relays that this one does not hear.
+LinkedSite::Part loans_of_site(const Borrower& relay) {
+  const wire::SiteNeed& need = relay.need.site();
+  LinkedSite::Part all{need.borrowed(), need.useless()};
+  for (const auto& [id, part] : relay.site->parts) {
+    if (need.part() == 0 || id == need.part()) continue;
+    all.borrowed += part.borrowed;
+    all.useless += part.useless;
+  }
+  return all;
+}
+
 // How much a relay's site needs one more slot.
 struct Plea {
   enum class Kind : std::uint8_t { kOwed, kShort, kAmple, kNone };
@@ -49,7 +61,8 @@ struct Plea {
 Plea plea_of(const Borrower& relay, int more) {
   const wire::SiteNeed& need = relay.need.site();
   const double wanted = sane(need.wanted());
-  const std::int64_t borrowed = std::int64_t{need.borrowed()} + more;
+  const LinkedSite::Part loans = loans_of_site(relay);
+  const std::int64_t borrowed = loans.borrowed + more;
   if (wanted == 0 || borrowed >= relay.site->max_slots) return {};
   const double worth = worth_to(relay);
   const double held = sane(need.held()) + more * worth;
@@ -57,8 +70,8 @@ Plea plea_of(const Borrower& relay, int more) {
   const double claim = std::min(wanted, sane(need.own()) + planned(*relay.site));
   const double level = usable / claim / worth;
   if (usable >= kWantedWithRoom * wanted) return {Plea::Kind::kAmple, level};
-  const bool owed =
-      borrowed < relay.site->reserved_slots || 2 * held < std::max(claim, kLeastWorth);
+  const bool owed = borrowed - loans.useless < relay.site->reserved_slots ||
+                    2 * held < std::max(claim, kLeastWorth);
   return {owed ? Plea::Kind::kOwed : Plea::Kind::kShort, level};
 }
 
@@ -105,7 +118,7 @@ double chance_between_sites(Instant now, const Borrower* holder, const Borrower&
 
 // A holder sends four Needs in each round.
 double chance_of_recall(const Borrower& holder) {
-  const double borrowed = holder.need.site().borrowed();
+  const auto borrowed = static_cast<double>(loans_of_site(holder).borrowed);
   if (!holder.knows_its_loan() || borrowed <= holder.site->max_slots) return 0;
   return kMovedInARound / 2 * (1 - holder.site->max_slots / borrowed);
 }

@@ -32,6 +32,16 @@ void follow_directory(Instant now, LinkedSite& site, std::span<const Borrower> b
   }
 }
 
+void count_parts(Instant now, LinkedSite& site, std::span<const Borrower> borrowers) {
+  site.parts.clear();
+  for (const Borrower& relay : borrowers) {
+    const wire::SiteNeed& need = relay.need.site();
+    if (relay.site != &site || !relay.can_borrow(now) || need.part() == 0) continue;
+    LinkedSite::Part& part = site.parts[need.part()];
+    if (need.borrowed() > part.borrowed) part = {need.borrowed(), need.useless()};
+  }
+}
+
 }  // namespace
 
 Sites::Sites(std::string own_name, std::string home, wire::Network& network)
@@ -111,6 +121,7 @@ std::vector<LinkId> Sites::maintain(Instant now, std::span<const Borrower> borro
     }
     if (!site.roster) continue;
     follow_directory(now, site, borrowers);
+    if (shared()) count_parts(now, site, borrowers);
     std::ranges::copy(site.roster->maintain(now, site.roster->dialled(in_use) ? in_use : LinkId{}),
                       std::back_inserter(closed));
   }

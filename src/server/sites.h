@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <list>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -23,6 +24,12 @@ struct LinkedSite : wire::Site {
   std::optional<wire::Roster> roster;  // Once it has been chosen.
   double lately_lent = 0;  // This server's slots, in a fading mean. No relay has a say in that.
   Instant bereaved = Instant::min();  // When a slot last passed to it from a relay that had gone.
+
+  struct Part {
+    std::int64_t borrowed = 0;
+    std::int64_t useless = 0;
+  };
+  std::map<std::uint32_t, Part> parts;  // By SiteNeed.part. There are several while it is split.
 };
 
 class Sites {

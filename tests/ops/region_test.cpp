@@ -98,6 +98,32 @@ TEST_F(Pooled, ASiteWantsNoMoreReplicasThanItMayBorrow) {
   EXPECT_EQ(slots_wanted(states_)["v1"].elastic, 30);
 }
 
+TEST_F(Pooled, SlotsThatDriveNobodyNeitherDrawTheNeedNorMeetIt) {
+  relay(0).add_wanted()->set_slots(4);
+  first_servers(15, [](ServerState& server) {
+    server.set_model_version("v2");
+    server.set_health(kCold);
+  });
+  EXPECT_EQ(slots_wanted(states_)["v1"].elastic, 4);
+  first_servers(20, [](ServerState& server) {
+    server.set_model_version("v1");
+    server.clear_pool();
+    server.set_lent(1);
+    server.set_health(kSlow);
+  });
+  EXPECT_EQ(slots_wanted(states_)["v1"].elastic, 4);
+}
+
+TEST_F(Pooled, CallsThatThePathLosesAreLateAndAThinLineGoesBeforeThem) {
+  first_servers(20, [](ServerState& server) {
+    server.set_health(static_cast<std::uint32_t>(relay::ServerHealth::kUnreached));
+    server.set_unwell_ms(5000);
+  });
+  EXPECT_EQ(next_verdict(), "fault calls_late");
+  first_servers(20, [](ServerState& server) { server.set_round_trip_us(30'000); });
+  EXPECT_EQ(next_verdict(), "fault line_thin");
+}
+
 TEST_F(Pooled, ASiteIsNotWellOnTheWordOfAnothersRelays) {
   for (RelayState& one : *states_.mutable_relays()) one.mutable_site()->set_name("leeds");
   const Json json = region_after([] {});

@@ -326,6 +326,33 @@ TEST_F(Paths, DISABLED_ARobotLeavesARelayWhoseRequestsReachTheServersLate) {
   EXPECT_GT(speed_for(30s), 0.9);
 }
 
+TEST_F(Paths, RobotsLeaveARelayWhoseRequestsAreLostAndStayAway) {
+  start({.robots = 2});
+  rig::ShapedLink bad(board_, {.loses_full_packets = true});
+  steering().port.send_over(bad, "server");
+  board_.run_for(6s);
+  const Epoch away = epoch();
+  EXPECT_GT(speed_for(3s), 0.9);
+  EXPECT_GT(speed_for(120s), 0.95);
+  EXPECT_EQ(epoch(), away);
+}
+
+TEST_F(Paths, LostRequestsAreNoFaultOfTheModel) {
+  start({});
+  to_server_.shape.loses_full_packets = true;
+  board_.run_for(20s);
+  const Epoch settled = epoch();
+  for (int look = 0; look < 30; ++look) {
+    board_.run_for(1s);
+    ASSERT_EQ(steering().relay.view(board_.now()).servers.at(0).health,
+              relay::ServerHealth::kUnreached);
+  }
+  EXPECT_EQ(epoch(), settled);
+  to_server_.shape = {};
+  board_.run_for(3s);
+  EXPECT_GT(speed_for(5s), 0.9);
+}
+
 TEST_F(Paths, ASlowRadioMovesNobodyToARelayThatIsNearerButFarFromTheServers) {
   start({.frame_bytes = 3000, .model = 250ms});
   rig::ShapedLink far(board_, {.delay = 60ms});

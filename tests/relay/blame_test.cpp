@@ -170,6 +170,66 @@ TEST_F(Blame, ARejectedOrderCostsNeitherNeighboursNorServers) {
   EXPECT_EQ(view_of("r0").reason, "no such aisle");
 }
 
+TEST_F(Blame, ARobotWhoseFramesLeaveNoTimeMakesNoServerSlow) {
+  expiry_ = 500ms;
+  add_servers(2, "v1", 4);
+  for (rig::TestServer& host : servers_) host.latency = 100ms;
+  add_robots(1);
+  for (const Duration lag : {390ms, 420ms, 460ms}) {
+    robots_[0].frame_period = 0s;
+    const auto before = robots_[0].pilot().tally().driven_um;
+    int unwell = 0;
+    for (int frame = 0; frame < 400; ++frame) {
+      robots_[0].show_frame(frame < 100 ? 0s : lag);
+      board_.run_for(66'667us);
+      for (const ServerView& server : view().servers)
+        unwell += server.health > ServerHealth::kCold ? 1 : 0;
+    }
+    EXPECT_EQ(unwell, 0) << lag / 1ms;
+    EXPECT_GT(robots_[0].pilot().tally().driven_um, before);
+  }
+}
+
+struct HardFrames {
+  int slow = 0;  // Robots.
+  int sound = 0;
+  int servers = 0;
+  int slots = 0;
+  bool can_cancel = true;
+};
+
+class SlowForTheModel : public Blame, public testing::WithParamInterface<HardFrames> {};
+
+TEST_P(SlowForTheModel, CostTheOtherRobotsLittleAndDriveOnceMended) {
+  const auto [slow, sound, servers, slots, can_cancel] = GetParam();
+  expiry_ = 500ms;
+  add_servers(servers, "v1", slots);
+  Duration search_takes = 80ms;
+  for (rig::TestServer& host : servers_) {
+    host.can_cancel = can_cancel;
+    host.output = [&](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "search" ? search_takes : 80ms;
+      return plan_of("v1");
+    };
+  }
+  add_robots(slow + sound);
+  for (int i = 0; i < slow; ++i) robots_[i].pilot().set_instruction(board_.now(), "search");
+  board_.run_for(8s);
+  search_takes = 600ms;
+  EXPECT_GT(fresh_share(10s, slow), 0.6);
+  EXPECT_GT(fresh_share(60s, slow), 0.95);
+  for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
+  search_takes = 80ms;
+  board_.run_for(5s);
+  EXPECT_GT(fresh_share(10s), 0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(RobotsWhoseFramesAre, SlowForTheModel,
+                         testing::Values(HardFrames{2, 2, 1, 6}, HardFrames{1, 1, 1, 3},
+                                         HardFrames{2, 2, 1, 6, false}, HardFrames{3, 1, 1, 8},
+                                         HardFrames{2, 4, 6, 1}, HardFrames{2, 2, 2, 3}),
+                         [](const auto& test) { return std::to_string(test.index); });
+
 TEST_F(Blame, ARejectedFrameIsKeptOutOfBatchesAndItsRobotIsBatchedOnceMended) {
   add_servers(2, "v1", 1, 8);
   add_robots(30);
@@ -416,6 +476,31 @@ TEST_F(Blame, AServerThatRejectsWhatOthersAnswerIsCalledWrong) {
     EXPECT_GT(fresh_share(2s), 0.97);
     bad.output = sound;
   }
+}
+
+TEST_F(Blame, ATaskWithAGoalGoesToTheServersOfItsVersionThatTakeGoals) {
+  expiry_ = 500ms;
+  for (int i = 0; i < 4; ++i) {
+    rig::TestServer& blind =
+        servers_.emplace_back(board_, server::Options{.name = fmt::format("blind{}", i),
+                                                      .relays = {"a"},
+                                                      .tasks = wire::Offer::WITHOUT_GOAL});
+    blind.latency = 200ms;
+    blind.output = [&](std::uint64_t) {
+      return blind.last_seen.goal().empty() ? plan_of("v1") : rejection();
+    };
+    blind.warm_up("v1");
+  }
+  add_robots(4);
+  board_.run_for(5s);
+  robots_[3].pilot().set_instruction(board_.now(), "go there", "a goal");
+  EXPECT_LT(fresh_share(10s, 3), 0.1);
+  EXPECT_EQ(view_of("r3").reason, "no such aisle");
+  add_servers(1, "v1", 1);
+  servers_.back().latency = 200ms;
+  board_.run_for(5s);
+  EXPECT_GT(fresh_share(20s, 3), 0.8);
+  for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
 }
 
 TEST_F(Blame, AServerIsNotBlamedForFramesThatLackTheCommittedSteps) {

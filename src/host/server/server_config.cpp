@@ -26,6 +26,11 @@ std::string read_home(config::Table root, const io::NodeKey& key) {
   return home;
 }
 
+wire::Offer::Tasks tasks_for(const models::GoalInput& goal) {
+  if (goal.image.name.empty()) return goal.ignore ? wire::Offer::ANY : wire::Offer::WITHOUT_GOAL;
+  return goal.mask_name.empty() ? wire::Offer::WITH_GOAL : wire::Offer::ANY;
+}
+
 }  // namespace
 
 ServerConfig read_server_config(config::Table root) {
@@ -38,6 +43,7 @@ ServerConfig read_server_config(config::Table root) {
                       .slots = static_cast<int>(root.integer("slots", 1, {1, 64})),
                       .max_batch = static_cast<int>(model.max_batch),
                       .wants_running = model.running.any(),
+                      .tasks = tasks_for(model.goal),
                       .warn = warn,
                       .sites = membership.key.sites(),
                       .home = read_home(root, membership.key),

@@ -154,8 +154,8 @@ bool tells_demand(const States& states) {
 
 std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
   std::map<std::string, SlotsWanted> wanted{{"any", {}}};
-  std::map<std::string, double> serving, fixed;
-  double unpinned = 0, all_serving = 0;
+  std::map<std::string, double> heard, serving, fixed;
+  double unpinned = 0;
   for (const RelayState& relay : states.relays()) {
     for (const Wanted& some : relay.wanted()) {
       (some.model_version().empty() ? unpinned : wanted[as_text(some.model_version())].all) +=
@@ -164,11 +164,21 @@ std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
     for (const ServerState& server : relay.servers()) {
       if (server.model_version().empty() || is_silent(server) || server.leaving()) continue;
       const std::string version = as_text(server.model_version());
-      serving[version] += server.slots();
-      all_serving += server.slots();
-      if (server.pool().empty()) fixed[version] += server.lent();
+      // More replicas would be behind the same path as one whose calls are late on their way.
+      const bool serves = health_of(server) == 0 || health_of(server) == kLate;
+      heard[version] += server.slots();
+      serving[version] += serves ? server.slots() : 0;
+      if (serves && server.pool().empty()) fixed[version] += server.lent();
     }
   }
+  const auto sum_of = [](const std::map<std::string, double>& by_version) {
+    double sum = 0;
+    for (const auto& [version, slots] : by_version) sum += slots;
+    return sum;
+  };
+  // Or a bad spell of every server would scale their pool to nothing.
+  if (sum_of(serving) == 0) serving = heard;
+  const double all_serving = sum_of(serving);
   if (all_serving == 0) wanted["any"].all += unpinned;
   for (const auto& [version, slots] : serving) {
     wanted[version].all += unpinned * slots / std::max(all_serving, 1.0);

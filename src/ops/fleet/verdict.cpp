@@ -125,6 +125,7 @@ class Judge {
     judge_driving();
     std::ranges::move(judge_versions(fleet_.states), std::back_inserter(findings_));
     if (findings_.empty()) add_no_failure();
+    put_thin_line_first();
     judge_radio();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
     return std::move(findings_);
@@ -348,7 +349,9 @@ class Judge {
          may_be_far ? "too slow or too far away, and release 0.4.0 does not tell which"
                     : "too slow");
     tell(kLate, "calls_late",
-         "missing deadlines, which frames that wait for a full radio may explain");
+         fleet_.lacks_air ? "missing deadlines, which frames that wait for a full radio may explain"
+                          : "missing deadlines, since the path from the relay loses or holds up "
+                            "calls. Check that path's rate and MTU");
   }
 
   void judge_relays() {
@@ -609,6 +612,14 @@ class Judge {
     }
     const auto last = findings_.end() - 1;
     std::rotate(std::find_if(findings_.begin(), last, is_effect), last, findings_.end());
+  }
+
+  // A cause goes before its effects.
+  void put_thin_line_first() {
+    const auto thin = std::ranges::find(findings_, "line_thin", &Finding::cause);
+    const auto late = std::ranges::find(findings_, "calls_late", &Finding::cause);
+    if (thin != findings_.end() && late != findings_.end())
+      thin->level = std::max(thin->level, late->level);
   }
 
   // That alone is not enough for green.

@@ -93,7 +93,11 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
   if (parts_.overload.turns_away(robot.name))
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
-  echo.set_servers(static_cast<std::uint32_t>(parts_.pool.digest()) | 1);
+  // A robot compares only relays that differ in this. All whose calls reach no server are alike.
+  constexpr std::uint32_t kNoneReached = 2;
+  echo.set_servers(parts_.pool.health.cut_off()
+                       ? kNoneReached
+                       : static_cast<std::uint32_t>(parts_.pool.digest()) | 1);
   echo.set_broken(parts_.pool.health.broken());
   // A standby makes no calls, so it would never see its servers mend.
   const bool shunned = echo.broken() || robot.cause == wire::TOO_LATE;

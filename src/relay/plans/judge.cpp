@@ -24,7 +24,19 @@ bool vouches(const RobotLink& robot, const std::string& version, bool wrong) {
 // answered its order.
 void add_lately(ServerLink& server, const RobotLink& robot, const Job& job, bool miss) {
   const bool sound = vouches(robot, server.model_version(), true) && !robot.has_untried_order();
-  if (job.request == job.call && (sound || !miss)) server.lately.add(miss);
+  if (job.request == job.call && (sound || !miss)) server.lately.add(miss, job.lost);
+}
+
+// True if the robot's frames are at fault.
+bool add_late_call(RobotLink& robot, const ServerLink& server, const Job& job) {
+  if (job.lost || job.held_up) return false;
+  const bool is_alone = robot.is_late_alone(server.last_timely);
+  // A server that is probed may well be late with any frame.
+  if (job.probe || !has_been_of_use(server)) return is_alone;
+  Standing& standing = robot.standing;
+  if (standing.late_calls == 0) standing.late_since = job.sent;
+  if (!job.overdue) standing.late_calls = std::min(standing.late_calls + 1, 2);
+  return is_alone;
 }
 
 void add_failure(Instant now, RobotLink& robot, const ServerLink& server, const Job& job,
@@ -56,7 +68,10 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   // A rejection, or a short plan, may always be the right answer to what the robot asked.
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
-  if (!result.lacks_input) {
+  const bool is_late = outcome == Outcome::kLate || outcome == Outcome::kGivenUp;
+  if (outcome == Outcome::kInTime) standing.late_calls = 0;
+  const bool is_slow_frame = is_late && add_late_call(robot, server, job);
+  if (!result.lacks_input && !is_slow_frame) {
     if (!job.overdue && (wrong || outcome == Outcome::kInTime))
       add_lately(server, robot, job, wrong);
     if (outcome == Outcome::kInTime) spread_news(now, server, robot);
@@ -82,6 +97,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
 void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
   RobotLink* robot = fleet_.find(job.robot);
   const std::string& version = server.model_version();
+  const bool is_slow_frame = robot != nullptr && add_late_call(*robot, server, job);
   if (robot != nullptr) {
     robot->standing.hung |= !job.lost && !job.probe;
     add_lately(server, *robot, job, true);
@@ -89,7 +105,8 @@ void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
     if (!job.recalled)
       add_failure(now, *robot, server, job, wire::TOO_LATE, times * Standing::kLateWeight);
   }
-  pool_.health.judge_overdue(now, server, job, robot != nullptr && vouches(*robot, version, false));
+  pool_.health.judge_overdue(now, server, job,
+                             robot != nullptr && !is_slow_frame && vouches(*robot, version, false));
 }
 
 // What has been mended for one robot has most likely been mended for all.

@@ -23,6 +23,7 @@ struct Standing {
   void forgive() {
     versions.forgive();
     charges.clear();
+    late_calls = 0;
     lost = hung = answered = false;
   }
   // Its heartbeat has shown whether its last plan drove.
@@ -48,6 +49,8 @@ struct Standing {
   bool proven = false;  // Some plan has suited it, so one that does not may be the server's fault.
   bool hung = false;    // Its last call kept a slot long past its budget.
   bool rejected = false;  // The model rejected its last frame.
+  int late_calls = 0;     // In a row.
+  Instant late_since;     // When the first of those was sent.
   std::uint32_t instruction = 0;
   bool answered = false;  // The model has answered that instruction.
   Doubling boots;

@@ -17,20 +17,31 @@ constexpr double kNeededWeight = 0.4;
 constexpr int kFailuresShown = 3;     // In a row. Operators hear of them, however likely they were.
 constexpr int kFailuresOfASpell = 5;  // No tail explains so many.
 constexpr double kFairBudget = 0.7;   // Of a call's usual time.
+constexpr double kRobotsPart = 0.25;  // Of a frame's time. A robot that takes more is slow itself.
 // Calls are given up a little before the limit, so a slower model seems to take about this long.
 constexpr Duration kSlowCall = guard::kMaxAcceptWithin - 30ms;
 constexpr double kMostWrongShare = 0.5;  // Of a well server's answers.
 constexpr double kErraticBy = 0.2;       // The share of its calls that fail, beyond that of others.
 // While it has work, it is sound again only under this. Each change moves it to another tier.
 constexpr double kSoundBy = 0.1;
+constexpr Duration kQueuesDrainIn = 2s;
 constexpr Duration kShortestBrokenVerdict = 2s;
 constexpr Duration kLongestBrokenVerdict = 30s;
+
+enum class Culprit : std::uint8_t { kRobot, kPath, kModel };
 
 // That a well server would have given a wrong answer.
 double chance_of_wrong(const ServerLink& server) {
   if (server.tier == nullptr) return 0;
   // Servers that are always wrong may have a tier to themselves, and must not excuse each other.
   return std::min(1 - server.tier->latency(1).within(1e3), kMostWrongShare);
+}
+
+// Otherwise the robot's camera, link or disk have left too little time for any well server.
+bool has_fair_budget(const ServerLink& server, const Job& job) {
+  const double budget_s = to_seconds(job.useless - job.sent);
+  return budget_s > (1 - kRobotsPart) * (job.window.last_start_s - job.window.captured_s) ||
+         budget_s > to_seconds(latency_of(server)) + server.path_s();
 }
 
 // That it would have been late with this call.
@@ -54,7 +65,17 @@ double weight_of(const ServerLink& server, const Pool& pool, double chance) {
          kOddsOfAVerdict;
 }
 
-void blame(Instant now, ServerLink& server, bool wrong, double weight) {
+Culprit culprit_of_lateness(const ServerLink& server, const Job& job) {
+  if (job.lost) return Culprit::kPath;
+  if (!has_fair_budget(server, job)) return Culprit::kRobot;
+  return job.held_up ? Culprit::kPath : Culprit::kModel;
+}
+
+void blame(Instant now, ServerLink& server, bool wrong, double weight, Culprit culprit) {
+  if (weight > 0) {
+    if (server.breaker.failures() == 0) server.failed_by = {};
+    ++server.failed_by[static_cast<std::size_t>(culprit)];
+  }
   server.breaker.add_failure(now, wrong ? wire::MODEL_FAILS : wire::TOO_LATE, weight);
   if (wrong && server.tier != nullptr) server.tier->file_last(server);
 }
@@ -69,14 +90,32 @@ bool seems_broken(Instant now, const ServerLink& server) {
   return now < last + std::max(kShortestBrokenVerdict, last - since);
 }
 
+std::uint64_t failures_by(Culprit culprit, const ServerLink& server) {
+  return server.breaker.failures() == 0 ? 0 : server.failed_by[static_cast<std::size_t>(culprit)];
+}
+
+// Calls that had no fair budget may put a breaker out, but show nothing of the server.
+bool is_failing(const ServerLink& server) {
+  return (server.breaker.out() && failures_by(Culprit::kRobot, server) == 0) ||
+         failures_by(Culprit::kPath, server) + failures_by(Culprit::kModel, server) >=
+             kFailuresShown;
+}
+
 }  // namespace
+
+bool drives_nobody(const ServerLink& server) {
+  return server.stuck() || is_failing(server) || latency_of(server) > kSlowCall;
+}
 
 ServerHealth health_of(Instant now, const ServerLink& server) {
   if (!server.serving(now)) return ServerHealth::kCold;
-  const bool failing = server.breaker.out() || server.breaker.failures() >= kFailuresShown;
+  const bool failing = is_failing(server);
+  const Lately& lately = server.lately;
+  if (failing ? failures_by(Culprit::kPath, server) > failures_by(Culprit::kModel, server)
+              : server.erratic && 2 * lately.losses.get() > lately.misses.get())
+    return ServerHealth::kUnreached;
   if (server.erratic || (failing && server.breaker.was_wrong())) return ServerHealth::kWrong;
-  const bool slow = server.stuck() || failing || latency_of(server) > kSlowCall;
-  return slow ? ServerHealth::kSlow : ServerHealth::kWell;
+  return drives_nobody(server) ? ServerHealth::kSlow : ServerHealth::kWell;
 }
 
 void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outcome,
@@ -89,13 +128,15 @@ void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outc
     const bool counts = speaks && answerable && !job.overdue &&
                         (outcome != Outcome::kRecalled || now >= job.useless);
     const double chance = wrong ? chance_of_wrong(server) : chance_of_late(server, job);
-    blame(now, server, wrong, counts ? weight_of(server, pool_, chance) : 0);
+    blame(now, server, wrong, counts ? weight_of(server, pool_, chance) : 0,
+          wrong ? Culprit::kModel : culprit_of_lateness(server, job));
   } else if (speaks || breaker.doubted()) {
     const bool could_mend = breaker.was_wrong() ? breaker.out() : has_been_of_use(server);
     const bool in_spell =
         breaker.failures() >= kFailuresOfASpell || (slow_spell_ && server.record.given_up());
     if (could_mend && in_spell) recovered_ = now;
     breaker.add_success(now);
+    server.last_timely = std::max(server.last_timely, job.sent);
   }
   pool_.time_call(now, server, job, outcome, answerable);
 }
@@ -104,7 +145,9 @@ void Health::judge_overdue(Instant now, ServerLink& server, const Job& job, bool
   if (job.request != job.call || job.sent < server.narrowed()) return;
   // No frame makes a request go missing, and no tail.
   const double chance = job.lost ? 0 : chance_of_late(server, job);
-  if (job.lost || answerable) blame(now, server, job.lost, weight_of(server, pool_, chance));
+  if (job.lost || answerable)
+    blame(now, server, job.lost, weight_of(server, pool_, chance),
+          culprit_of_lateness(server, job));
   pool_.place(now, server);
 }
 
@@ -113,18 +156,20 @@ void Health::press_charge(Instant now, LinkId link, Instant at, const ServerLink
   ServerLink* server = pool_.find(link);
   if (server == nullptr || server->breaker.last_good() >= at || witness.breaker.last_wrong() >= at)
     return;
-  blame(now, *server, true, weight_of(*server, pool_, chance_of_wrong(*server)));
+  blame(now, *server, true, weight_of(*server, pool_, chance_of_wrong(*server)), Culprit::kModel);
   pool_.place(now, *server);
 }
 
 void Health::sweep(Instant now) {
-  broken_ = pool_.slots({}) > 0;
+  cut_off_ = broken_ = pool_.slots({}) > 0;
   int lead = 0;
   for (ServerLink& server : pool_.servers()) {
     const bool bad = server.breaker.doubted() || server.breaker.out();
     server.bad_since = bad ? std::min(server.bad_since, now) : kNever;
     if (!server.serving(now)) continue;
     broken_ &= seems_broken(now, server);
+    // A path that is merely full passes some, and would be as full at another relay.
+    cut_off_ &= is_failing(server) && server.deaf_for() > kQueuesDrainIn;
     if (has_been_of_use(server)) lead += server.record.given_up() ? 1 : -1;
   }
   slow_spell_ = lead > 0;

@@ -40,6 +40,8 @@ class Health {
 
   // As of the last sweep, each serving server is out or has failed its last call.
   [[nodiscard]] bool broken() const { return broken_; }
+  // Likewise, no request reaches any. Another relay may do better with the same servers.
+  [[nodiscard]] bool cut_off() const { return cut_off_; }
   // Most servers that have been of use gave up their last call, so their pace is not known.
   [[nodiscard]] bool slow_spell() const { return slow_spell_; }
   // When a server last proved well after a bad spell.
@@ -49,6 +51,7 @@ class Health {
   Pool& pool_;
   Instant recovered_ = Instant::min();
   bool broken_ = false;
+  bool cut_off_ = false;
   bool slow_spell_ = false;
 };
 
@@ -56,6 +59,8 @@ class Health {
 [[nodiscard]] inline bool has_been_of_use(const ServerLink& server) {
   return server.breaker.most_successes() > 1;
 }
+// Its calls give no robot a plan now. Those of an erratic server still give some.
+[[nodiscard]] bool drives_nobody(const ServerLink& server);
 [[nodiscard]] ServerHealth health_of(Instant now, const ServerLink& server);
 
 }  // namespace leash::relay

@@ -28,27 +28,25 @@ constexpr int kSweepsInMean = 20;
 // counts for this much, or one with fewer robots than the holder would never get any.
 constexpr float kFirstSlot = 0.25;
 constexpr int kSlotsOfASmallPool = 8;
+constexpr Duration kWrongFor = 2s;
+constexpr Duration kTriedAgainAfter = 4s;
 constexpr double kNearlyAll = 0.95;  // Like slots differ a little in worth.
 
-wire::SiteNeed count_loans(Instant now, const Pool& pool, const std::string& version) {
-  wire::SiteNeed loans;
-  loans.set_pinned(!version.empty());
-  for (const ServerLink& server : pool.servers()) {
-    if (server.shared() && !server.is_shadow()) loans.set_servers(loans.servers() + 1);
-    if (!server.serving(now)) continue;
-    const bool counts = version.empty() || server.model_version() == version;
-    const auto worth =
-        static_cast<float>(counts && server.tier != nullptr ? server.lent() * server.worth() : 0);
-    loans.set_held(loans.held() + worth);
-    if (!server.shared()) {
-      loans.set_own(loans.own() + worth);
-      continue;
-    }
-    loans.set_borrowed(loans.borrowed() + server.lent());
-    if (counts)
-      loans.set_elsewhere(loans.elsewhere() + std::max(0, server.slots() - server.lent()));
+// A robot that no tier can serve may be at fault itself. It must not make its site plead for ever
+// more slots, so all tiers of its version count as useful.
+std::uint64_t tiers_for(const RobotLink& robot, const Pool& pool) {
+  if (robot.servable()) return robot.prospect.tiers;
+  std::uint64_t tiers = 0;
+  for (const Tier& tier : pool.tiers()) {
+    if (robot.takes(tier.version)) tiers |= tier.bit();
   }
-  return loans;
+  return tiers;
+}
+
+// The site would give a slot for this one. So it goes one over its cap, and another server recalls.
+void offer_trade(wire::SiteNeed& need) {
+  need.set_borrowed(need.borrowed() - 1);
+  need.set_useless(std::max(1U, need.useless()) - 1);
 }
 
 // A rough ride takes fewer slots. A site that asked only for those would never be smooth again.
@@ -119,17 +117,22 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
   pinned_.clear();
   by_version_.clear();
   double in_line = 0;
+  std::uint64_t useful = 0;
   for (const RobotLink& robot : fleet.robots()) {
     standing_by_ += kStandbyWeight;
     if (!robot.wanting(now)) continue;
     const double need = need_of(robot, pool);
     if (!robot.turn && robot.servable() && robot.air.duty == 1) ++in_line;
     all_.add(robot, need, rate);
+    useful |= tiers_for(robot, pool);
     by_version_[robot.prospect.version].add(robot, need);
     const std::string& pin = robot.profile().model_version();
     if (!pin.empty()) pinned_[pin].add(robot, need);
     if (robot.prospect.version != pin) pinned_[robot.prospect.version].add(robot, need);
   }
+  useless_tiers_ = 0;
+  for (const Tier& tier : pool.tiers())
+    useless_tiers_ |= all_.robots > 0 ? tier.bit() & ~useful : 0;
   in_line_.add(std::min(kMostInLine, in_line / std::max(1.0, all_.robots)), kSweepsInMean);
 }
 
@@ -161,11 +164,52 @@ void Demand::describe(const Pool& pool, const ServerLink& server, wire::Need& ne
   need.set_level_with_one_less(level(all_.robots > 0 ? -1 : lent == 0 ? 1 : 0));
   // A level below zero, as of a relay with no slot, asks a server to join before its proofs end.
   if (lent < wanted() && is_awaited(pool, server)) need.set_level_with_one_less(-1);
-  if (server.shared()) *need.mutable_site() = plea_to(pool, server);
+  if (!server.shared()) return;
+  *need.mutable_site() = plea_to(pool, server);
+  need.mutable_site()->set_servers(
+      need_for(0, server.heard(), pool, server.model_version()).servers());
 }
 
 void Demand::on_offer(ServerLink& server) {
   if (std::exchange(server.counted_lent, server.lent()) != server.lent()) loans_.clear();
+}
+
+bool Demand::is_useless(Instant now, const ServerLink& server) const {
+  if (drives_nobody(server)) return true;
+  if (server.tier == nullptr) return false;  // It has yet to be timed.
+  // Only another server's answer can show whether the site's own are at fault.
+  return (useless_tiers_ & server.tier->bit()) != 0 ||
+         (!server.shared() && server.bad_since < now - kWrongFor);
+}
+
+// Only a call shows a mend, and that takes a slot.
+bool Demand::is_worth_a_try(const ServerLink& server) const {
+  return !is_useless(server.heard(), server) ||
+         (server.lent() == 0 && server.called() < server.heard() - kTriedAgainAfter);
+}
+
+wire::SiteNeed Demand::count_loans(Instant now, const Pool& pool,
+                                   const std::string& version) const {
+  wire::SiteNeed loans;
+  loans.set_pinned(!version.empty());
+  for (const ServerLink& server : pool.servers()) {
+    const bool counts = version.empty() || server.model_version() == version;
+    if (counts && server.shared() && !server.is_shadow()) loans.set_servers(loans.servers() + 1);
+    if (!server.serving(now)) continue;
+    const bool useless = is_useless(now, server);
+    const auto worth = static_cast<float>(
+        counts && server.tier != nullptr && !useless ? server.lent() * server.worth() : 0);
+    loans.set_held(loans.held() + worth);
+    if (!server.shared()) {
+      loans.set_own(loans.own() + worth);
+      continue;
+    }
+    loans.set_borrowed(loans.borrowed() + server.lent());
+    if (useless) loans.set_useless(loans.useless() + server.lent());
+    if (counts)
+      loans.set_elsewhere(loans.elsewhere() + std::max(0, server.slots() - server.lent()));
+  }
+  return loans;
 }
 
 wire::SiteNeed Demand::need_for(double wanted, Instant now, const Pool& pool,
@@ -182,6 +226,7 @@ wire::SiteNeed Demand::need_for(double wanted, Instant now, const Pool& pool,
 wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const {
   const std::string& version = server.model_version();
   wire::SiteNeed site = site_need(server.heard(), pool);
+  const bool trades_useless = site.useless() > 0 && is_worth_a_try(server);
   const auto pinned = pinned_.find(version);
   if (pinned != pinned_.end()) {
     // The robots that are pinned to its version plead instead, if they are the worse off.
@@ -190,11 +235,10 @@ wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const
       return (own.held() + more) * site.wanted() < site.held() * own.wanted();
     };
     if (is_worse_off(0)) {
-      // They would give a slot of another version for it. So it takes a site at its cap one over,
-      // and the other servers recall one.
+      // They would give a slot of another version for it.
       const bool trades = borrows_other_than(version, server.heard(), pool) &&
                           (own.held() == 0 || is_worse_off(kNearlyAll * server.worth()));
-      own.set_borrowed(own.borrowed() - (trades ? 1 : 0));
+      if (trades || trades_useless) offer_trade(own);
       return own;
     }
   }
@@ -215,6 +259,7 @@ wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const
   }
   site.set_held(site.held() * static_cast<float>(1 - in_line_.get()));
   site.set_wanted(is_of_use ? static_cast<float>(wanted) : 0);
+  if (trades_useless) offer_trade(site);
   return site;
 }
 

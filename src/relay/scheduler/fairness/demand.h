@@ -44,15 +44,21 @@ class Demand {
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };
 
-  // Of that version, or if it is empty, of all.
+  // Its slots can drive none of the robots that want plans.
+  [[nodiscard]] bool is_useless(Instant now, const ServerLink& server) const;
+  // These two are of that version, or if it is empty, of all.
+  [[nodiscard]] wire::SiteNeed count_loans(Instant now, const Pool& pool,
+                                           const std::string& version) const;
   [[nodiscard]] wire::SiteNeed need_for(double wanted, Instant now, const Pool& pool,
                                         const std::string& version) const;
   [[nodiscard]] wire::SiteNeed plea_to(const Pool& pool, const ServerLink& server) const;
+  [[nodiscard]] bool is_worth_a_try(const ServerLink& server) const;
 
   // By version. A large site hears thousands of offers a second, and few of them move a slot.
   mutable std::map<std::string, wire::SiteNeed> loans_;
   Claim all_;
-  FadingMean<> in_line_;  // The share of its robots that stand for want of slots.
+  std::uint64_t useless_tiers_ = 0;  // A bit for each.
+  FadingMean<> in_line_;             // The share of its robots that stand for want of slots.
   double standing_by_ = 0;
   std::map<std::string, Claim> pinned_;
   std::map<std::string, Claim> by_version_;  // That plans for them now. Empty stands for any.
