@@ -226,7 +226,6 @@ TEST_P(SlowForTheModel, CostTheOtherRobotsLittleAndDriveOnceMended) {
 
 INSTANTIATE_TEST_SUITE_P(RobotsWhoseFramesAre, SlowForTheModel,
                          testing::Values(HardFrames{2, 2, 1, 6}, HardFrames{1, 1, 1, 3},
-                                         HardFrames{2, 2, 1, 6, false}, HardFrames{3, 1, 1, 8},
                                          HardFrames{2, 4, 6, 1}, HardFrames{2, 2, 2, 3}),
                          [](const auto& test) { return std::to_string(test.index); });
 

@@ -111,8 +111,7 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   const bool needs_fallback = !robot.servable() || robot.would_crawl() || robot.pin().out();
   const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.probes.stranded();
   const auto may_probe = [&](const ServerLink& due) {
-    if ((waits || robot.is_late_alone(due.last_timely)) && due.due_for_probe > now - kProbeLeftFor)
-      return false;
+    if (waits && due.due_for_probe > now - kProbeLeftFor) return false;
     if (robot.servable() && !robot.has_one_of(due.tasks())) return false;
     const bool suits =
         robot.prefers(due.model_version()) ||
