@@ -119,6 +119,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [Robots whose frames are slow for the model strand the others](slow-robots-strand-the-others.md) | open |
 | [A canary that was late, or hung, stranded its robots beside an idle fallback](slow-pin-never-falls-back.md) | fixed |
 | [A pause of the model was held against the robots that were in turn](model-pause-benches-robot.md) | fixed |
 | [A quick server that failed half of its calls kept most of the work](half-wrong-server-keeps-its-work.md) | fixed |
@@ -128,13 +129,16 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot that a broken server had failed stood long after, on a full pool](missed-trials-bench-robot.md) | fixed |
 | [A robot whose plans were all invalid cost the others metres](invalid-plans-cost-others-metres.md) | fixed |
 | [A slow spare got the only useful server left out](slow-spare-benches-the-only-useful-server.md) | fixed |
+| [A task with a goal image crept where only some servers took goals](goal-task-creeps-in-mixed-pool.md) | fixed |
 | [After a slow spell a relay made no more calls, and its fleet stood for good](slow-spell-stops-all-calls.md) | fixed |
 | [Beside a pinned fleet, an unpinned robot never tried the server that would suit it](unpinned-robot-never-probes.md) | fixed |
+| [Lost requests were blamed on the model, and stranded the fleet](lost-requests-blamed-on-model.md) | fixed |
 | [On a short pool, a robot that keeps restarting can wait twice as long as the rest](restarting-robot-waits-longer.md) | fixed |
 | [On an ample pool of two speeds, a failed robot was tried only every 15 s](rare-trials-on-ample-pool.md) | fixed |
 | [One robot whose calls were slow took the pool from the rest](slow-trials-eat-the-pool.md) | fixed |
 | [One robot's bad instruction cost the others two thirds of their metres](one-bad-instruction-stalls-all.md) | fixed |
 | [One server that rejected every frame took the fleet down](rejecting-server-never-blamed.md) | fixed |
+| [One slow robot made status call every server too slow](slow-robot-blamed-on-servers.md) | fixed |
 | [One unanswered retest idled a server for two minutes](lost-trial-holds-server.md) | fixed |
 | [Plans that were too short stranded a pinned robot, even after the mend](short-plans-strand-canary.md) | fixed |
 | [Robots that parked between short trips took more than their share](parking-takes-extra-share.md) | fixed |
@@ -856,11 +860,15 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A relay that lies passes its site's cap](lying-relay-passes-its-cap.md) | open |
+| [A canary server never reached the seventh site](seventh-site-never-gets-version.md) | fixed |
 | [A region's status called an unseen site well, and blamed the wrong things](region-status-misleads.md) | fixed |
 | [A site borrowed slots of a version that its robots could not use](site-borrows-useless-version.md) | fixed |
 | [A site's relays never met, and the region's status did not say so](site-relays-never-meet.md) | fixed |
 | [A small site stayed on one far slot, while smaller sites kept two](small-site-keeps-one-slot.md) | fixed, but for a site with one near and one far slot |
+| [A split site kept twice its cap](split-site-passes-its-cap.md) | fixed |
 | [Revoking a shared key did less or more than it said](shared-key-revoked-in-part.md) | fixed |
+| [Servers that drove nobody hid the need for replicas](dead-server-takes-share-of-slots-wanted.md) | fixed |
+| [Slots that drove nobody used up a site's cap and its reserve](capped-site-keeps-useless-slot.md) | fixed |
 
 ## Status
 
