@@ -10,7 +10,7 @@
 namespace leash::relay {
 namespace {
 
-wire::ModelOutput plan_of(const std::string& version, float speed = 1) {
+wire::ModelOutput made_by(const std::string& version, float speed = 1) {
   wire::ModelOutput output = rig::straight_ahead(speed);
   output.mutable_version()->set_name(version);
   return output;
@@ -55,8 +55,8 @@ class Counted : public testing::Test {
 
 TEST_F(Counted, ACanarysInvalidPlansAreItsOwn) {
   int calls = 0;
-  serve(plan_of("v1")).output = [&](std::uint64_t) {
-    return ++calls % 3 == 0 ? plan_of("v2", 30) : plan_of("v1");
+  serve(made_by("v1")).output = [&](std::uint64_t) {
+    return ++calls % 3 == 0 ? made_by("v2", 30) : made_by("v1");
   };
   auto outcomes = view_after(20s).outcomes;
   EXPECT_EQ(outcomes["v1"].invalid, 0);
@@ -64,12 +64,12 @@ TEST_F(Counted, ACanarysInvalidPlansAreItsOwn) {
 }
 
 TEST_F(Counted, TheVersionsThatServeOutlastManyOldOnes) {
-  rig::TestServer& live = serve(plan_of("old"));
+  rig::TestServer& live = serve(made_by("old"));
   for (int version = 0; version < 80; ++version, board_.run_for(2s)) {
-    load(live, plan_of(fmt::format("old {}", version)));
+    load(live, made_by(fmt::format("old {}", version)));
   }
   for (const char* version : {"new 1", "new 2"}) {
-    load(live, plan_of(version));
+    load(live, made_by(version));
     board_.run_for(10s);
   }
   auto outcomes = view_after(1s).outcomes;
@@ -79,9 +79,9 @@ TEST_F(Counted, TheVersionsThatServeOutlastManyOldOnes) {
 }
 
 TEST_F(Counted, AShadowsPlansThatEndBeforeTheyArriveAreUnusable) {
-  serve(plan_of("live"));
-  serve(plan_of("long"), /*shadow=*/true);
-  wire::ModelOutput brief = plan_of("brief");
+  serve(made_by("live"));
+  serve(made_by("long"), /*shadow=*/true);
+  wire::ModelOutput brief = made_by("brief");
   brief.set_step_us(5'000);
   serve(brief, /*shadow=*/true);
   const auto shadows = view_after(20s).shadows;
@@ -92,8 +92,8 @@ TEST_F(Counted, AShadowsPlansThatEndBeforeTheyArriveAreUnusable) {
 }
 
 TEST_F(Counted, AShadowThatTakesSecondsIsLate) {
-  serve(plan_of("live"));
-  rig::TestServer& slow = serve(plan_of("slow"), /*shadow=*/true);
+  serve(made_by("live"));
+  rig::TestServer& slow = serve(made_by("slow"), /*shadow=*/true);
   slow.latency = 3500ms;
   slow.can_cancel = false;
   const auto counts = view_after(30s).shadows.at({"slow", "live"}).counts;
