@@ -7,12 +7,10 @@
 #include "base/time.h"
 #include "guard/limits.h"
 #include "wire/network.h"
+#include "wire/turns.h"
 
 namespace leash::relay {
 namespace {
-
-// The noise on a turn rate does not shrink with the rate, so a slower turn is judged as this one.
-constexpr double kSlowTurnRadS = 0.4;
 
 double limit_of(std::uint32_t micro) { return std::clamp<double>(micro, 1, INT32_MAX) / 1e6; }
 
@@ -66,9 +64,7 @@ Result<> Fit::can_turn(Steering step) const {
   const double radius_m = turning_.min_radius_m;
   // A wider turn leaves the plan's path, so a tolerance that was raised for slowing is not for it.
   const double share = std::min<double>(tolerance_, wire::kUsualTolerance) + kRounding;
-  if ((std::abs(w) - share * std::max(std::abs(w), kSlowTurnRadS)) * radius_m <= std::abs(v)) {
-    return {};
-  }
+  if (!wire::is_too_tight(v, w, radius_m, share)) return {};
   return fail("turns on a radius of {:.3g} m, and min_turn_radius_m is {:g}", std::abs(v / w),
               radius_m);
 }

@@ -14,6 +14,7 @@
 #include "wire/done.h"
 #include "wire/network.h"
 #include "wire/transport/channel.h"
+#include "wire/turns.h"
 
 namespace leash::robot {
 namespace {
@@ -29,6 +30,19 @@ constexpr int kMostShutdownWaits = 20;
 
 std::span<const std::int32_t> span_of(const google::protobuf::RepeatedField<std::int32_t>& field) {
   return {field.data(), static_cast<std::size_t>(field.size())};
+}
+
+// The guard would widen such a turn, and so leave the plan's path. Not every relay drops it.
+bool has_too_tight_turn(const wire::Plan& plan, const guard::Limits& limits) {
+  constexpr double kShare = wire::kUsualTolerance + 0.01;  // The relay's, and room for rounding.
+  const Duration step(plan.step_us()), lease = guard::lease_length(limits);
+  for (int nth = 0; nth < plan.linear_um_s_size() && nth * step < lease; ++nth) {
+    if (wire::is_too_tight(plan.linear_um_s(nth) / 1e6, plan.angular_urad_s(nth) / 1e6,
+                           limits.min_radius_um / 1e6, kShare)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 guard::Plan view_of(const wire::Plan& plan) {
@@ -162,6 +176,9 @@ void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
   if (!is_labelled(plan)) return feed_.count(now, Refusal::kMalformed);
   const auto verdict = gate_.admit(now, link, view_of(plan));
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return feed_.count(now, *refusal);
+  if (has_too_tight_turn(plan, settings_.limits)) {
+    return feed_.count(now, Refusal::kOutsideEnvelope);
+  }
 
   const bool done =
       wire::says_done(plan.named()) && InstructionId{plan.frame().instruction()} == instruction();
