@@ -13,8 +13,8 @@ idle slots. A trace ruled that out: 12 robots on 4 servers, which is truly short
 **Fix.** For 20 s after half of a relay's servers were too slow, turns show nothing of the pool's size. The verdict is then `unknown`, with the cause `pool_unknown`,
 and no servers are asked for. A pool that was short before stays short. So is one whose robots take turns on the sound servers while the rest stay slow.
 
-**Left.** A pool that becomes short during a spell is called that up to 20 s late. A spell that benches no server at any sample is not seen.
+**Left.** A pool that becomes short during a spell is called that up to 20 s late. At first status looked for the spell in its own samples, and missed one that fell between them. Now the relay tells it.
 
-**Test.** `Cluster.AnAmplePoolIsNotCalledShortAfterItsServersWereSlow`, and the three after it.
+**Test.** `Cluster.AnAmplePoolIsNotCalledShortAfterItsServersWereSlow`, and the four after it.
 
 **Cost.** None in metres.

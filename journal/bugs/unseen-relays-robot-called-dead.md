@@ -8,7 +8,7 @@ Area: status. Status: fixed.
 
 **Cause.** The watcher kept every halted robot of an unseen relay, and its silence grew.
 
-**Fix.** A brief stop is no trouble there, as in the verdict. A robot that was in real trouble is still called silent,
-which is a known issue.
+**Fix.** A brief stop is no trouble there, as in the verdict. A robot that was in real trouble stays in the finding,
+as out of sight and not known to be well.
 
-**Test.** `Absence.ARobotInABriefStopIsLeftOutWithItsUnseenRelay`.
+**Test.** `Absence.ARobotInABriefStopIsLeftOutWithItsUnseenRelay`, and the one after it.

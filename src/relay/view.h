@@ -155,6 +155,7 @@ struct View {
   Histogram model_latency;                      // From a request to its answer.
   Histogram plan_age;                           // From a capture until its plan leaves.
   bool short_of_slots = false;                  // Robots take turns.
+  Instant half_were_slow = Instant::min();      // As in Health.
   std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
   OrdersView orders;
   std::vector<ShadowServerView> shadow_servers;  // They are not in `servers`.

@@ -207,6 +207,15 @@ TEST(FaultCosts, NeitherAHoldNorADeadRobotIsChargedToALaterSpell) {
   }
 }
 
+TEST(FaultCosts, AFaultThatDelaysALiftIsChargedWithTheLongerStand) {
+  const Report report = run_text(small(fault("pause", "relays", "at_s = 9, for_s = 8")) +
+                                     "\norders = {at_s = 6, for_s = 5, verb = 'hold'}",
+                                 Twins::kNone);
+  EXPECT_GT(report.metres, 5);
+  EXPECT_GT(report.faults.at(0).longest_lapse, 5s);
+  EXPECT_LT(report.faults.at(0).longest_lapse, 8s);
+}
+
 TEST(FaultCosts, AnOrderThatNeverArrivedExcusesNoStand) {
   const Report report = run_text(
       small(fault("kill", "relays", "at_s = 8")) + "\norders = {at_s = 9.3, verb = 'hold'}",

@@ -44,6 +44,20 @@ TEST_F(Absence, ARobotInABriefStopIsLeftOutWithItsUnseenRelay) {
   EXPECT_EQ(next_verdict(), "warning relays_unseen");
 }
 
+TEST_F(Absence, ARobotThatWasHaltedAsItsRelayWentOutOfSightIsNeitherWellNorSilent) {
+  RobotState& halted = *relay(1).mutable_robots(0);
+  halted.set_motion(wire::HALTED);
+  halted.mutable_telemetry()->set_hindrance(log::Hindrance::CAMERA_SILENT);
+  next();
+  kill_last_relay();
+  for (int round = 0; round < 90; ++round) next();
+  const Json status = next();
+  EXPECT_THAT(status["findings"].dump(), HasSubstr("robots_unheard"));
+  EXPECT_THAT(status["findings"].dump(), HasSubstr("not known to be well"));
+  EXPECT_THAT(status["findings"].dump(), Not(HasSubstr("silent")));
+  EXPECT_THAT(status["robots_in_trouble"].dump(), HasSubstr("its relay went out of sight"));
+}
+
 TEST_F(Absence, AServerThatNoRobotTriesIsNotKnownToBeSlowStill) {
   first_servers(20, [](ServerState& server) {
     server.set_health(kSlow);

@@ -152,6 +152,32 @@ TEST_F(OneVerdict, ARobotThatKeepsRestartingIsInTroubleThoughEachBootBeginsParke
   EXPECT_EQ(next_verdict(), "well none");
 }
 
+TEST_F(OneVerdict, ARobotThatCrashesEveryFewMinutesIsInTroubleUntilABootOutlastsThose) {
+  park_all();
+  for (std::uint64_t boot = 2; boot < 8; ++boot) {
+    robot(0).set_boot(boot);
+    robot(0).clear_telemetry();
+    next();
+    now_ += 5min;
+    EXPECT_EQ(next_verdict(), boot < 4 ? "well none" : "fault robots_halted") << boot;
+  }
+  now_ += 6min;
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(OneVerdict, AParkedRobotThatIsRestartedOnPurposeEveryFewMinutesIsWell) {
+  park_all();
+  for (std::uint64_t boot = 2; boot < 8; ++boot) {
+    robot(0).mutable_sign_off();
+    next();
+    robot(0).clear_sign_off();
+    robot(0).set_boot(boot);
+    robot(0).clear_telemetry();
+    EXPECT_EQ(next_verdict(), "well none") << boot;
+    now_ += 5min;
+  }
+}
+
 TEST_F(OneVerdict, AParkedRobotsLogAndBaseAreWarningsAndItsCameraIsANote) {
   park_all();
   for (const auto reason : {Hindrance::LOG_FAILED, Hindrance::KEEPER_UNHEARD}) {

@@ -27,7 +27,8 @@ Order read_order(config::Table& table, const Scenario& scenario) {
   using enum Order::Verb;
   Order order{.giver = static_cast<NodeIndex>(scenario.nodes.size())};
   table.require("verb", "\"hold\"");
-  order.verb = table.choice("verb", kHold, {{"hold", kHold}, {"limit", kLimit}, {"model", kModel}});
+  const auto& [hold, limit, model] = Order::kVerbNames;
+  order.verb = table.choice("verb", kHold, {{hold, kHold}, {limit, kLimit}, {model, kModel}});
   if (table.has("for_s")) order.lasts = table.duration("for_s", {}, kRunSeconds);
   order.target = read_robots_ordered(table, scenario);
   order.target_name = table.text("target", "all robots");

@@ -31,7 +31,8 @@ constexpr Duration kAccountsDiffer = 1s;
 constexpr Duration kClearlyLater = 500ms;
 constexpr Duration kDeadBootHeardFor = 3500ms;
 constexpr std::size_t kRunsRemembered = 4;
-constexpr Duration kRestartsWithin = 30s;  // Those between all the runs that are remembered.
+// Of the restarts between all the runs that are remembered. No person is so quick.
+constexpr Duration kRestartsWithin = 30s;
 
 // None unless `now` is the later report. No figure can exceed what the robot can do, because
 // distance and time come from the same ticks.
@@ -66,6 +67,16 @@ auto authority(const ServerState& server, Instant heard) {
   const bool unheard = health_of(server) == kServerUnheard;
   return std::tuple(server.doubled(), !unheard, unheard ? heard : Instant(), server.leaving(),
                     server.loan_is_new() ? 0 : server.lent(), server.health(), server.latency_ms());
+}
+
+// Until this boot has driven a metre, or has outlasted the two before it.
+bool keeps_restarting(Instant now, const Registry::Robot& robot) {
+  const auto& runs = robot.runs;
+  if (runs.size() < kRunsRemembered || robot.state.telemetry().driven_mm() >= 1000) return false;
+  if (now - runs[1].first_heard < kRestartsWithin) return true;
+  const Duration two_boots = runs.back().first_heard - runs[1].first_heard;
+  return two_boots < kMissedFor && now - runs.back().first_heard < two_boots &&
+         std::ranges::none_of(runs, &Registry::Run::ended_well);
 }
 
 // Such a robot is not taken to be well just because its relay has gone out of sight.
@@ -122,10 +133,7 @@ void Registry::update(Instant now, const States& states, bool partial) {
   for (auto& [name, robot] : robots_) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     robot.state.set_doubled(now < robot.doubled_until);
-    if (robot.runs.size() == kRunsRemembered && now - robot.runs[1].first_heard < kRestartsWithin &&
-        robot.state.telemetry().driven_mm() < 1000) {
-      robot.state.set_restarts(true);
-    }
+    if (keeps_restarting(now, robot)) robot.state.set_restarts(true);
     const std::uint32_t said_ms =
         std::max(robot.state.halted_ms(), robot.state.telemetry().halted_ms());
     robot.state.set_halted_ms(
@@ -244,6 +252,7 @@ bool Registry::shows_doubling(Robot& robot, const std::string& relay,
   run->relay = relay;
   run->listed = now_;
   run->is_heard = is_heard(state);
+  run->ended_well |= state.has_sign_off() && state.sign_off().unfinished() == 0;
   return doubled;
 }
 
@@ -286,6 +295,10 @@ void Registry::forget(const States& states, bool partial) {
     }
   };
   drop(robots_, std::not_fn(is_heard), kMissedFor);
+  for (auto& [name, robot] : robots_) {
+    robot.state.set_out_of_sight(unseen.contains(robot.relay) &&
+                                 (is_heard(robot.state) || robot.state.out_of_sight()));
+  }
   const bool needed = std::ranges::any_of(states.relays(), &RelayState::short_of_slots);
   drop(
       servers_, [](const ServerState& server) { return health_of(server) == kServerUnheard; },

@@ -42,7 +42,8 @@ class Registry {
     Instant ran_at = Instant::min();  // When that earlier one was heard.
     std::string relay;
     Instant listed = Instant::min();
-    bool is_heard = false;  // Or was, when it was listed.
+    bool is_heard = false;    // Or was, when it was listed.
+    bool ended_well = false;  // It signed off, and left no task unfinished.
   };
   struct Robot : Entry<RobotState> {
     Instant reported;       // When its telemetry last changed.

@@ -329,7 +329,10 @@ std::vector<std::string> notes_of(const RobotState& robot) {
 std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served) {
   if (robot.doubled()) return {{&robot, Trouble::kDoubled, "two running robots use this key"}};
   if (state_of(robot) == kUnheard) {
-    return {{&robot, Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)}};
+    const std::string time = rough_time(robot.silent_ms() / 1e3);
+    return {{&robot, Trouble::kUnheard,
+             robot.out_of_sight() ? "its relay went out of sight " + time + " ago"
+                                  : "unheard for " + time}};
   }
   std::vector<Trouble> troubles;
   const auto add = [&](std::optional<Trouble> trouble) {

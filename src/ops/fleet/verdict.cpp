@@ -25,8 +25,6 @@ constexpr double kOverloaded = 0.9;
 // A relay that has started needs this long to find its servers and peers.
 constexpr std::uint64_t kSettlingMs = 5000;
 constexpr std::uint32_t kStalledAfterMs = 3000;
-// A robot may stand under its local stop to let another pass, but not for this long.
-constexpr std::uint32_t kBriefStopMs = 60'000;
 constexpr std::uint32_t kReasonComesMs = 1900;
 constexpr std::size_t kNamesInASentence = 3;
 // Of the time wanted. A robot with plans for so much of it does not creep.
@@ -67,6 +65,14 @@ std::string typical_of(const std::vector<const Trouble*>& robots) {
                      why.value_or(typical->words));
 }
 
+std::string_view how_unheard(const std::vector<const Trouble*>& robots) {
+  const auto is_unseen = [](const Trouble* one) { return one->robot->out_of_sight(); };
+  if (std::ranges::none_of(robots, is_unseen)) return "silent (stopped, dead or cut off)";
+  return std::ranges::all_of(robots, is_unseen)
+             ? "at a relay that is out of sight, and not known to be well"
+             : "silent (stopped, dead or cut off), or at a relay that is out of sight";
+}
+
 // Such as "1 of 20 servers is".
 std::string part_of(std::size_t part, std::size_t whole, std::string_view noun) {
   return fmt::format("{} of {} {}", part, counted(whole, noun), part == 1 ? "is" : "are");
@@ -87,10 +93,7 @@ bool is_kept_from_work(const Trouble* one) {
       robot.telemetry().hindrance() == log::Hindrance::NONE) {
     return robot.halted_ms() >= kReasonComesMs;
   }
-  const auto reason = robot.telemetry().hindrance();
-  return kind != Trouble::kHalted ||
-         (reason != log::Hindrance::LOCAL_STOP && reason != log::Hindrance::AWAITS_NODES) ||
-         robot.halted_ms() > kBriefStopMs;
+  return kind != Trouble::kHalted || !is_brief_stop(robot);
 }
 
 // One that has just attached has yet to say.
@@ -487,7 +490,7 @@ class Judge {
     };
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     if (!all_just_woke())
-      tell(Trouble::kUnheard, "robots_unheard", "silent (stopped, dead or cut off)", names_of);
+      tell(Trouble::kUnheard, "robots_unheard", how_unheard(by_kind[Trouble::kUnheard]), names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
     tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);

@@ -184,7 +184,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   }
   state.set_has_pool(snapshot.lists_pool || has_heard_replica_);
   std::erase_if(paces_, [&](auto& entry) { return snapshot.at - entry.second.seen > 1min; });
-  shortage_.see(snapshot.at, state);
+  shortage_.see(snapshot.at, snapshot.view.half_were_slow, state);
   if (std::exchange(duty_, snapshot.view.duty) != snapshot.view.duty) duty_since_ = snapshot.at;
   state.set_duty_is_new(snapshot.at - kDutyIsNewFor < duty_since_);
   *state.mutable_missing() = std::move(registry_.missing()[state.name()]);

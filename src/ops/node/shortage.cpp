@@ -32,27 +32,27 @@ bool all_are_carried(const RelayState& relay) {
 
 }  // namespace
 
-bool ShortageMeter::slow_spell_explains_turns(Instant now, const RelayState& relay) {
+bool ShortageMeter::slow_spell_explains_turns(Instant now, Instant half_were_slow,
+                                              const RelayState& relay) {
+  if (half_were_slow > spell_.felt_until)
+    spell_ = {.began = half_were_slow, .was_short = sums_.seconds >= kWasShortAfterS};
+  spell_.felt_until = half_were_slow + kSlowSpellIsFeltFor;
   const auto slow = std::ranges::count(relay.servers(), kSlow,
                                        [](const ServerState& server) { return health_of(server); });
-  if (slow > 0 && 2 * slow >= relay.servers_size()) {
-    if (now > spell_.felt_until)
-      spell_ = {.began = now, .was_short = sums_.seconds >= kWasShortAfterS};
-    spell_.felt_until = now + kSlowSpellIsFeltFor;
-    // Servers that stay slow leave a smaller pool, which may well be short.
-    const bool is_lasting = now - spell_.began > kSlowSpellIsFeltFor;
-    if (is_lasting && slow < relay.servers_size()) return false;
-  }
+  // Servers that stay slow leave a smaller pool, which may well be short.
+  const bool is_lasting =
+      2 * slow >= relay.servers_size() && now > spell_.began + kSlowSpellIsFeltFor;
+  if (is_lasting && slow < relay.servers_size()) return false;
   return now <= spell_.felt_until && !spell_.was_short;
 }
 
-void ShortageMeter::see(Instant now, RelayState& relay) {
+void ShortageMeter::see(Instant now, Instant half_were_slow, RelayState& relay) {
   // The scheduler's own flag also rises when a robot that still drives asks for its next turn.
   const bool has_none = slots_of(relay).first == 0;
   if ((relay.short_of_slots() || has_none) && std::ranges::any_of(relay.robots(), waits_for_slot)) {
     short_until_ = turns_until_ = now + kShortLasts;
   }
-  if (slow_spell_explains_turns(now, relay)) short_until_ = Instant::min();
+  if (slow_spell_explains_turns(now, half_were_slow, relay)) short_until_ = Instant::min();
   const bool take_turns = now <= turns_until_ && !all_are_carried(relay);
   relay.set_short_of_slots(take_turns && now <= short_until_);
   relay.set_turns_follow_slow_spell(take_turns && now > short_until_);

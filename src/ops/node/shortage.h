@@ -15,7 +15,7 @@ class ShortageMeter {
  public:
   // Replaces the relay's `short_of_slots` of this moment with a steady one, and sets `shortage` and
   // `turns_follow_slow_spell`.
-  void see(Instant now, RelayState& relay);
+  void see(Instant now, Instant half_were_slow, RelayState& relay);
 
  private:
   static constexpr double kLeftAt = 0.75;  // Of the threshold at which a level is reached.
@@ -44,7 +44,7 @@ class ShortageMeter {
     std::set<std::string> told_to_stand;
   };
 
-  bool slow_spell_explains_turns(Instant now, const RelayState& relay);
+  bool slow_spell_explains_turns(Instant now, Instant half_were_slow, const RelayState& relay);
 
   SlowSpell spell_;
   Sums sums_;

@@ -162,10 +162,12 @@ void Health::press_charge(Instant now, LinkId link, Instant at, const ServerLink
 
 void Health::sweep(Instant now) {
   cut_off_ = broken_ = pool_.slots({}) > 0;
-  int lead = 0;
+  int lead = 0, slow = 0, all = 0;
   for (ServerLink& server : pool_.servers()) {
     const bool bad = server.breaker.doubted() || server.breaker.out();
     server.bad_since = bad ? std::min(server.bad_since, now) : kNever;
+    ++all;
+    slow += health_of(now, server) == ServerHealth::kSlow ? 1 : 0;
     if (!server.serving(now)) continue;
     broken_ &= seems_broken(now, server);
     // A path that is merely full passes some, and would be as full at another relay.
@@ -173,6 +175,7 @@ void Health::sweep(Instant now) {
     if (has_been_of_use(server)) lead += server.record.given_up() ? 1 : -1;
   }
   slow_spell_ = lead > 0;
+  if (slow > 0 && 2 * slow >= all) half_were_slow_ = now;
 }
 
 // One good answer ends suspicion, and a server that has a tier to itself sets its own standard. So

@@ -44,12 +44,15 @@ class Health {
   [[nodiscard]] bool cut_off() const { return cut_off_; }
   // Most servers that have been of use gave up their last call, so their pace is not known.
   [[nodiscard]] bool slow_spell() const { return slow_spell_; }
+  // When half of the servers or more were last too slow.
+  [[nodiscard]] Instant half_were_slow() const { return half_were_slow_; }
   // When a server last proved well after a bad spell.
   [[nodiscard]] Instant recovered() const { return recovered_; }
 
  private:
   Pool& pool_;
   Instant recovered_ = Instant::min();
+  Instant half_were_slow_ = Instant::min();
   bool broken_ = false;
   bool cut_off_ = false;
   bool slow_spell_ = false;

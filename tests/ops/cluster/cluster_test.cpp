@@ -201,6 +201,21 @@ TEST_F(Cluster, AnAmplePoolIsNotCalledShortAfterItsServersWereSlow) {
   EXPECT_EQ(status_after(1s)["verdict"]["level"], "well");
 }
 
+TEST_F(Cluster, AnAmplePoolIsNotCalledShortAfterASlowSpellThatNoSampleSaw) {
+  start(2, 8, 500ms);
+  for (Duration slow_for = 600ms; slow_for < 8s; slow_for += 700ms) {
+    for (rig::TestServer& server : servers_) server.latency = 800ms;
+    board_.run_for(slow_for);
+    for (rig::TestServer& server : servers_) server.latency = 380ms;
+    board_.run_for(2s);
+    for (int second = 0; second < 25; ++second) {
+      const Json verdict = status_after(1s)["verdict"];
+      ASSERT_NE(verdict["level"], "short") << slow_for / 1ms << " ms, then " << second << verdict;
+    }
+  }
+  EXPECT_EQ(status_after(1s)["verdict"]["level"], "well");
+}
+
 TEST_F(Cluster, TurnsAfterASlowSpellAreNotGreenAndAskForNoServers) {
   start(2, 8, 500ms);
   for (rig::TestServer& server : servers_) server.latency = 800ms;

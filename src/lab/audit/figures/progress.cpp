@@ -1,4 +1,5 @@
 #include "lab/audit/figures/figures.h"
+#include "lab/audit/figures/spells.h"
 
 namespace leash::audit {
 namespace {
@@ -102,9 +103,26 @@ class TripMeter {
   std::optional<Lapse> lapse_;
 };
 
+// A robot that is still held after its operator has begun the lift stands for another cause.
+Span until_lifted(Span held, const Evidence& evidence) {
+  const lab::Scenario& scenario = evidence.run.scenario();
+  const auto robot = scenario.find(evidence.robot.name);
+  std::optional<Duration> lifted;
+  for (const lab::Order& order : scenario.orders) {
+    const FaultMark mark = mark_of(order, scenario);
+    if (order.verb == lab::Order::Verb::kHold && mark.at <= held.to && robot &&
+        order.target.contains(*robot)) {
+      lifted = std::max(lifted.value_or(0s), mark.until);
+    }
+  }
+  return lifted ? held.within({held.from, *lifted + kFirstPlanWithin}) : held;
+}
+
 // Leaves out the time under an operator's hold, and for the first plan after it.
 std::vector<Lapse> outside_holds(std::vector<Lapse> lapses, const Evidence& evidence) {
-  const auto leave_out = [&](Span hold) {
+  const auto leave_out = [&](Span logged) {
+    const Span hold = until_lifted(logged, evidence);
+    if (hold.length() == 0us) return;
     for (const Lapse& lapse : std::exchange(lapses, {})) {
       if (!lapse.span.touches(hold)) {
         lapses.push_back(lapse);

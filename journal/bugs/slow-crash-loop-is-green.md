@@ -1,0 +1,13 @@
+# A robot that crashed every few minutes was green
+
+Area: status. Status: fixed.
+
+**Found by** a model reading a fix.
+
+**How it showed.** A program that crashed at each task, with minutes between tasks, never raised a finding.
+
+**Cause.** Only three restarts in 30 s counted.
+
+**Fix.** Three boots in an hour that end with no orderly sign-off count too, until a boot drives a metre or outlasts the two before it.
+
+**Test.** `OneVerdict.ARobotThatCrashesEveryFewMinutesIsInTroubleUntilABootOutlastsThose`.

@@ -1,0 +1,43 @@
+# Why each stated limit stays
+
+Area: status. Status: current.
+
+[The known issues](../docs/known-issues.md) list gaps that the manual describes. A gap may stay only after a real attempt has failed, or where no fix
+is possible. Those of relays are in [another note](what-no-relay-can-know.md).
+
+## No fix is possible
+
+Each row has two histories that give Leash the same input. The second requires what is wrong in the first.
+
+| the wrong behaviour | the history that requires it | what Leash does instead |
+| --- | --- | --- |
+| With `cannot_name = ["request"]`, a proxy crosses two replies, and a robot drives another's plan. | The model itself gave that plan for this frame. The reply has no byte that depends on the request. | It refuses such a model unless the operator excuses it. [More](bugs/crossed-replies-with-no-echo.md) |
+| With `cannot_name = ["version"]`, reloaded weights are logged under the old version. | Nothing was reloaded, and a sampling model gave that plan. | The same, and the log says that the operator vouched. [More](bugs/metadata-version-stale.md) |
+| With `camera = "rendered"` or pretend hardware, a robot drives on a stuck picture. | A robot stands, or faces a bare wall, in a scene with no noise. Its pictures are equal, and it must set off. | The check is on unless the config says otherwise. |
+| A driver stamps a frame later than its stated lag, so the frame is older than P1 counts. | The scene was the same a moment later, and the stamp is true. Every still scene is such a case, and each start from rest may be in one. | It takes a stated lag off each stamp. |
+| After a power cut, the log gives candidates for the last ticks. | Take a stop at tick n. The brake may not wait for a disk (P3), so the power can fail before any byte tells of the stop. The disk is then as if there had been none. | Every command of both histories was durable before it was sent, with its frame, version and epoch. The reader lists both. |
+| A crash loses the last holds, causes, refusals and track. | Nothing happened. These too take effect without waiting for a disk. | Each window is stated. That they exist is forced. Their lengths, from 0.1 s to a minute, are a choice against [a card's wear](bugs/card-wear-understated.md). None of these records is confirmed to anybody before its sync. |
+| A worn card loses confirmed writes. | A power cut came before those writes. The files are the same. | The archive has a copy. P5 needs one block for each plan, or 3.4 GB a day at ten plans a second, so wear can at most be halved. |
+| Whoever can write a log's folder can forge it. | The robot wrote those bytes. A signing key would be on the same disk. | Folders are closed to other users, and the archive has its own copy. |
+| A stolen key acts as its node. | The node itself restarted, or moved to another address. | Status names a doubled key, and `revoke` ends it. |
+| A log folder that Leash did not make stays open to others. | The owner opened it on purpose, for another program. [Closing such folders was tried](bugs/logs-readable-by-all.md), and broke those programs. | Leash closes its own files. |
+
+## The fault is in the user's part
+
+| limit | why Leash cannot mend it |
+| --- | --- |
+| `fork()` costs ticks with a program's own `MotorBase`. | The kernel holds every write to a private page until the fork ends. `send()` is the user's code, and may write any page. Leash could exempt only all of the program's memory from forks, and the child could then not run. `posix_spawn`, a keeper or a `descriptor_base` avoid the cost. |
+| A sampling policy with no `committed` input splits the difference between its plans. | Each plan is fresh, whole and the model's own. Leash sees no obstacles. It cannot send the input unasked, since a model may refuse an input that it does not know, and would not use it. |
+
+## A fix is possible, and would be a new feature
+
+No promise covers these, and [the manual](../docs/security.md) tells the operator to keep such links on a trusted network.
+
+- Logins for pages, metrics and `leash.serve`, and authentication of a keeper's UDP frames. ROS, MQTT and GR00T have their own owners' protocols.
+- Rights for each operator, so that one cannot lift another's order.
+- Forward secrecy on links to relays. [It costs the hardware's AES](transport.md), and nodes of 0.4.0 would have to agree on a second cipher.
+- Saving tasks through a crash. A robot that restarts is parked, which is safe.
+
+## Never tried
+
+No physical robot, keeper, CAN device, Wi-Fi card or commercial fleet manager was at hand. That is a lack of evidence, and the README says so.
