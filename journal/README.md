@@ -227,6 +227,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [One verdict, from relays that remember](fleet-verdict.md) | current, but the rule for a slow camera is replaced by [green-needs-evidence.md](green-needs-evidence.md) |
 | [One verdict, from what should be there](one-verdict.md) | current |
 | [What a fault cost](fault-costs.md) | current from "The estimate is deleted"; the rest is history |
+| [Why each stated limit stays](stated-limits.md) | current |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
 `Area: guard. Status: current.`

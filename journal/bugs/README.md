@@ -256,6 +256,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
 | [A column that numbered the calls gave batch sizes](capacity-takes-counter-for-batch-size.md) | fixed |
+| [A fault that delayed a lift cost nothing in the report](delayed-lift-is-charged-to-nobody.md) | fixed |
 | [A histogram's buckets were read as calls](capacity-ignores-histogram-counts.md) | fixed |
 | [A pin that no server had was blamed on speed](capacity-blames-speed-for-unserved-pin.md) | fixed |
 | [A refused sandbox took away the running one's speed limit](refused-sandbox-drops-running-ones-limit.md) | fixed |
@@ -480,6 +481,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
 | [A steered robot drove a slow, noisy path at nearly three times its pace](noisy-waypoints-outrun-their-path.md) | fixed |
 | [A steered robot drove off a waypoint path that was too tight for it](steered-robot-takes-too-tight-waypoints.md) | fixed |
+| [A steered robot widened any turn that its relay passed on](steered-robot-widens-old-relays-turns.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
 | [A very slow shadow was called unusable, and never late](slow-shadow-called-unusable.md) | fixed |
 | [A waypoint path that needed more than `max_turn_rate` was not slowed](waypoints-over-turn-limit-run-wide.md) | fixed |
@@ -899,6 +901,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot on its fallback hid its low disk](one-trouble-hides-another.md) | fixed |
 | [A robot that came back to a relay brought old telemetry](stale-after-return.md) | fixed |
 | [A robot that crashed at every task was green](crash-loop-between-tasks-is-green.md) | fixed |
+| [A robot that crashed every few minutes was green](slow-crash-loop-is-green.md) | fixed |
 | [A robot that drove in circles was still called halted](circling-robot-stays-halted.md) | fixed |
 | [A robot that signed off during a halt stayed a warning](signed-off-robot-halted.md) | fixed |
 | [A robot whose base blocked was driving under a green verdict](blocked-send-is-driving.md) | fixed |
