@@ -121,6 +121,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
 // What the bench test measures beyond the controller's own timeout is how late the base acts.
 void read_stamp_timeout(config::Table table, BridgeConfig& config) {
   constexpr std::string_view kKey = "cmd_vel_timeout_ms";
+  const bool has_limiter = table.boolean("base_limiter", false);
   if (!table.has(kKey)) return;
   const Duration timeout = table.duration(kKey, guard::kCommandLife, {40, 280});
   guard::Limits& limits = config.robot.options.limits;
@@ -134,6 +135,15 @@ void read_stamp_timeout(config::Table table, BridgeConfig& config) {
     return table.refuse(kKey,
                         "must be below base_timeout_ms, which also counts the controller's period "
                         "and the motor driver; measure that with `leash base-test`");
+  }
+  // A stamp is one deadline, so the controller takes a command that comes after it began to brake.
+  if (!has_limiter) {
+    return table.refuse(
+        kKey, fmt::format("needs the controller's own limiter, or a late command jerks the wheels; "
+                          "have it speed up by {:g} m/s^2 and {:g} rad/s^2, and brake by {:g} and "
+                          "{:g}, as docs/ros.md shows, and then write base_limiter = true in [ros]",
+                          limits.linear.accel_per_s2 / 1e6, limits.angular.accel_per_s2 / 1e6,
+                          limits.linear.brake_per_s2 / 1e6, limits.angular.brake_per_s2 / 1e6));
   }
   limits = guard::with_stamped_deadlines(limits, limits.base.timeout - timeout);
 }

@@ -58,7 +58,7 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
 auto breaches_by_frozen_write(bool has_limiter, Tick tick, Source source, Velocity command) {
   Verdict verdict;
   MotionJudge judge("picker", guard::with_stamped_deadlines({}, 10ms), verdict);
-  if (has_limiter) judge.note_limiter();
+  if (has_limiter) judge.note_wheels_ramp();
   const auto see = [&](Motor row, Duration late) {
     const Instant start = Instant(1s) + row.tick * kTickPeriod;
     row.sent = row.valid_until = start + late;
@@ -73,6 +73,34 @@ auto breaches_by_frozen_write(bool has_limiter, Tick tick, Source source, Veloci
 TEST(Bases, AStampedWriteThatFrozePastItsTickJerksABaseThatHasNoLimiter) {
   EXPECT_EQ(breaches_by_frozen_write(false, 1, Source::kPlan, {600'000, 0}), 1);
   EXPECT_EQ(breaches_by_frozen_write(true, 1, Source::kPlan, {600'000, 0}), 0);
+}
+
+TEST(Bases, WheelsThatDipAndJumpBackBetweenTwoTicksNeedTheLimiter) {
+  const std::string stalls = std::string(kTimeout) + R"([[faults]]
+at_s = 1
+for_s = 0.019
+every_s = 0.1013
+kind = "pause"
+target = "pickers"
+)";
+  Doctor bare(kTimeout, "stamped", "base_limiter = false");
+  const auto row = bare.first(Source::kPlan, 2s) + 1;
+  ASSERT_TRUE(joined(row[-1], *row));
+  ASSERT_EQ(bare.audit().broken_promises, 0);
+  row->base_before.linear_um_s = row->velocity.linear_um_s - 31'000;
+  EXPECT_TRUE(breaks(bare.audit(), kBounded, "it jumped"));
+
+  Doctor limited(with_frozen_writes(stalls), "stamped");
+  const Report report = limited.audit();
+  EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
+  EXPECT_GT(report.verdict.top_speed_um_s, 0);
+}
+
+TEST(Bases, ALimitersWheelsThatRiseAtTheBrakesRate) {
+  Doctor run(kTimeout, "stamped");
+  const auto row = run.first(Source::kPlan, 0s) + 1;
+  row->base_before.linear_um_s = row[-1].base_before.linear_um_s + 60'000;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "the wheels went from"));
 }
 
 TEST(Bases, BehindALimiterAWriteThatFrozeIsHeldToTheCommandBefore) {

@@ -91,6 +91,9 @@ TEST_F(SettingsTest, RefusesABaseTimeoutThatWouldBreakAPromise) {
 TEST_F(SettingsTest, StampsCarryDeadlinesOnlyWhereTheyCan) {
   const std::string stamps = "cmd_vel_timeout_ms = 40\n";
   EXPECT_THAT(refusal(read(stamps)), HasSubstr("must be below base_timeout_ms"));
+  EXPECT_THAT(refusal(read(stamps, "base_timeout_ms = 50")), HasSubstr("by 1.5 m/s^2 and 3 rad"));
+  EXPECT_FALSE(read(stamps + "base_limiter = false", "base_timeout_ms = 50"));
+  EXPECT_TRUE(read(stamps + "base_limiter = true", "base_timeout_ms = 50"));
   EXPECT_THAT(refusal(read(stamps + "command_type = 'Twist'", "base_timeout_ms = 50")),
               HasSubstr("needs command_type"));
   EXPECT_THAT(refusal(read("cmd_vel_timeout_ms = 0.04", "base_timeout_ms = 50")), HasSubstr("40"));

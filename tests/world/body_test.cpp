@@ -87,7 +87,7 @@ TEST_F(OtherBaseTest, OneThatOnlyTimesOutTakesALateCommandAndCountsFromItsArriva
 }
 
 TEST_F(OtherBaseTest, AStampedOneCountsFromTheStampAndActsOnlyWhenItLooks) {
-  use("stamped");
+  use("stamped", "base_limiter = false");
   command(0ms, 25ms, {500'000, 0});
   body_.advance(1s, seen_);
   const Duration looked = seen_.motors.at(0).at;
@@ -99,8 +99,8 @@ TEST_F(OtherBaseTest, AStampedOneCountsFromTheStampAndActsOnlyWhenItLooks) {
   EXPECT_TRUE(seen_.motors.back().discarded);
 }
 
-TEST_F(OtherBaseTest, ALimiterChangesEachSpeedByItsBrakeAtEachLook) {
-  use("stamped", "base_limiter = true");
+TEST_F(OtherBaseTest, ALimiterChangesEachSpeedWithinItsRatesAtEachLook) {
+  use("stamped");
   command(0ms, 0ms, {500'000, -100'000});
   body_.advance(10ms - 1us, seen_);
   const Duration looked = seen_.motors.at(0).at;
@@ -108,10 +108,10 @@ TEST_F(OtherBaseTest, ALimiterChangesEachSpeedByItsBrakeAtEachLook) {
     body_.advance(looked + time, seen_);
     return body_.motion().velocity;
   };
-  EXPECT_EQ(speed_after(10ms - 1us), (Velocity{40'000, -60'000}));
-  EXPECT_EQ(speed_after(45ms), (Velocity{200'000, -100'000}));
-  EXPECT_EQ(speed_after(55ms), (Velocity{160'000, -40'000})) << "the command has timed out";
-  EXPECT_EQ(speed_after(95ms), Velocity{});
+  EXPECT_EQ(speed_after(10ms - 1us), (Velocity{15'000, -30'000}));
+  EXPECT_EQ(speed_after(45ms), (Velocity{75'000, -100'000}));
+  EXPECT_EQ(speed_after(55ms), (Velocity{35'000, -40'000})) << "the command has timed out";
+  EXPECT_EQ(speed_after(65ms), Velocity{});
 }
 
 TEST_F(OtherBaseTest, AKeeperSlewsBehindItsLinkAndEndsUpInOnePlaceHoweverOftenItIsAdvanced) {

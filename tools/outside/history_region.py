@@ -101,7 +101,7 @@ class Region:
         robot, programs = ROBOTS[machine], self.folder / "programs/build"
         self._add_machine(machine, robot.radios)
         self._issue(machine, robot.key_of, robot.name, "robot")
-        base = (["base_timeout_ms = 50", "[ros]", "cmd_vel_timeout_ms = 40",
+        base = (["base_timeout_ms = 50", "[ros]", "cmd_vel_timeout_ms = 40", "base_limiter = true",
                  "discovery = 'loopback'", "image_stamp_lag_ms = 0"] if machine == ROS else
                 ["[keeper]", "udp = '127.0.0.1:7000'"])
         config = self._configure(

@@ -36,7 +36,8 @@ class Robot:
         self.cells = scenario.cells_of(self.group)
         self.findings = Findings()
         # A base that ramps its own wheels is judged by those, and its commands by each other.
-        self.ramps = self.limits.keeper or self.group["base_limiter"]
+        self.ramps = self.limits.keeper or (
+            self.group["base"] == "stamped" and self.group["base_limiter"])
         self.motors = [row for row in records.motors if row.tick != NONE or not self.ramps]
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []

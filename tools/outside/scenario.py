@@ -18,7 +18,7 @@ LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_acce
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
               delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
               dwell_s=[0, 0], until_done=False, views_lead_ms=0, base="deadlines", limits={},
-              base_limiter=False, base_link_ms=1, clock_drift_ppm=100, frame_kb=24, place=None)
+              base_limiter=True, base_link_ms=1, clock_drift_ppm=100, frame_kb=24, place=None)
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
                dynamic_batch=1, model_url=None, place=None)
 PLACES = dict(relays=2, line_mbit_s=0, shares_servers=True)

@@ -66,8 +66,7 @@ def _check_change(robot: Robot, planned: Motor | None, last: Motor, row: Motor) 
     for before, command, speed, axis in _axes(robot, last, row):
         if lapsed_us > 0 and abs(speed) > braked(max(abs(before), abs(command)), lapsed_us, axis):
             robot.broke(HELD, row, f"{row.wheels}, {lapsed_us} us later")
-        rates = axis if robot.limits.keeper else Axis(axis.top, axis.fall, axis.fall)
-        if robot.ramps and time_needed_us(before, speed, rates, 4 * ROUNDING) > passed_us:
+        if robot.ramps and time_needed_us(before, speed, axis, 4 * ROUNDING) > passed_us:
             robot.broke(TOO_SUDDEN, row, f"{last.wheels} to {row.wheels} in {passed_us} us")
     # A run-out is logged as a brake, but has a keeper keep to the plan's command until the expiry.
     told = [last]

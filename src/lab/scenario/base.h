@@ -23,11 +23,12 @@ struct BaseSpec {
 
   Kind kind = Kind::kDeadlines;
   Duration timeout{};
-  bool has_limiter = false;    // At each look, a stamped base changes a speed by its brake at most.
+  bool has_limiter = false;    // At each look, a stamped base changes a speed within its rates.
   Duration link{};             // Each way, to a keeper.
   std::int32_t drift_ppm = 0;  // The most that a keeper's clock, and its board's, may drift.
 
   [[nodiscard]] std::string_view name() const { return kNames.at(static_cast<std::size_t>(kind)); }
+  [[nodiscard]] bool ramps() const { return has_limiter || kind == Kind::kKeeper; }
   [[nodiscard]] bool takes_commands_later() const {
     return kind == Kind::kStamped || kind == Kind::kKeeper;
   }

@@ -21,7 +21,7 @@ void read_base(config::Table& table, RobotGroup& group) {
     table.refuse("base_link_ms", "has no effect without base = \"keeper\"; set that, or remove it");
   }
   if (base.kind == Kind::kStamped) {
-    base.has_limiter = table.boolean("base_limiter", false);
+    base.has_limiter = table.boolean("base_limiter", true);
   } else if (table.has("base_limiter")) {
     table.refuse("base_limiter",
                  "has no effect without base = \"stamped\"; set that, or remove it");

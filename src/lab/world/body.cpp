@@ -164,8 +164,17 @@ std::optional<Instant> Body::lapse_if_taken(const Written& written) {
 void Body::step_limiter() {
   const Velocity wanted = posed_at_ < lapses_at_ ? held_ : Velocity{};
   const auto step = [](const guard::AxisLimits& axis, std::int64_t from, std::int64_t to) {
-    const std::int64_t most = (axis.brake_per_s2 * BaseSpec::kLooksEvery + 1s - 1us) / 1s;
-    return static_cast<std::int32_t>(std::clamp(to, from - most, from + most));
+    const auto in_a_look = [](std::int64_t per_s2) {
+      return (per_s2 * BaseSpec::kLooksEvery + 1s - 1us) / 1s;
+    };
+    const std::int64_t rise = in_a_look(axis.accel_per_s2);
+    const std::int64_t fall = in_a_look(axis.brake_per_s2);
+    // A speed that passes zero rises for what is left of the look.
+    const auto highest = [&](std::int64_t speed) {
+      if (speed >= 0) return speed + rise;
+      return speed + fall <= 0 ? speed + fall : (speed + fall) * rise / fall;
+    };
+    return static_cast<std::int32_t>(std::clamp(to, -highest(-from), highest(from)));
   };
   const bool rests = limited_ == Velocity{} && wanted == limited_;
   limited_ = {step(limits_.linear, limited_.linear_um_s, wanted.linear_um_s),

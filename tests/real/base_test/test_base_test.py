@@ -90,7 +90,7 @@ def test_a_ros_base_with_early_odometry_gets_a_config_that_the_bridge_takes(make
     site = make_site()
     base = Node(site, False, {}, ()).do("base", 1)
     base.do("set", "reads_stamps", stamps).do("set", "odom_lead", -0.04)
-    ros = "[ros]\ncmd_vel_timeout_ms = 50\n" * stamps
+    ros = "[ros]\ncmd_vel_timeout_ms = 50\nbase_limiter = true\n" * stamps
     site.robot_config("r", rest=ros)
     limits = Person(site).agrees().advice()["limits"]
     assert limits["base_timeout_ms"] >= 50

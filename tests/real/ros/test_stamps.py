@@ -15,8 +15,8 @@ def test_a_leases_last_command_times_out_at_its_expiry(site):
         return [end for before, end in zip(ends, ends[1:]) if end - before < 0.018
                 and any(abs(end - expiry) < 0.001 for expiry in expiries)]
 
-    robot = RosRobot(site, ros="cmd_vel_timeout_ms = 40", model=Kserve(slow(0.3, steady(0.5))),
-                     slots=1)
+    robot = RosRobot(site, ros="cmd_vel_timeout_ms = 40\nbase_limiter = true",
+                     model=Kserve(slow(0.3, steady(0.5))), slots=1)
     robot.camera.do("set", "image_delay", 0.001)
     robot.stop_node(), robot.instruct()
     assert wait_for(lambda: len(at_expiries()) >= 10, 60), robot.said()

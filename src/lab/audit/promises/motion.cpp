@@ -308,21 +308,22 @@ void MotionJudge::check_stop(const Motor& row, Instant rested) {
 }
 
 void MotionJudge::check_envelope(const Motor& row) {
-  Velocity from = sat_out(row) ? last_.velocity : speed_before(last_, row);
-  const Motor before = std::exchange(last_command_, row);
-  if (has_limiter_ && joined(before, row)) from = before.velocity;
   const Velocity to = row.velocity;
-  const Duration time = kTickPeriod * (sat_out(row) ? row.tick - last_.tick : 1);
-  if (to == Velocity{} && from == to) return;
   verdict_.top_speed_um_s = std::max(verdict_.top_speed_um_s, std::abs(to.linear_um_s));
   if (std::abs(to.linear_um_s) > std::min(limits_.linear.max_per_s, limits_.top.linear_um_s) ||
       std::abs(to.angular_urad_s) >
           std::min(limits_.angular.max_per_s, limits_.top.angular_urad_s)) {
     breach(kBounded, row, fmt::format("{} is too fast", in_words(to)));
   }
-  if (!reachable(limits_.linear, from.linear_um_s, to.linear_um_s, time) ||
-      !reachable(limits_.angular, from.angular_urad_s, to.angular_urad_s, time)) {
-    breach(kBounded, row, fmt::format("it jumped from {} to {}", in_words(from), in_words(to)));
+  // Only wheels that ramp do not jump to a command, and only a gap frees it from the one before.
+  const Motor before = std::exchange(last_command_, row);
+  const bool follows_on = joined(before, row) || sat_out(row);
+  const Duration time = kTickPeriod * (follows_on ? row.tick - before.tick : 1);
+  const Velocity told = follows_on ? before.velocity : row.base_before;
+  for (const Velocity from : {told, wheels_ramp_ ? told : row.base_before}) {
+    if (reachable(limits_, from, to, time)) continue;
+    return breach(kBounded, row,
+                  fmt::format("it jumped from {} to {}", in_words(from), in_words(to)));
   }
 }
 

@@ -45,8 +45,8 @@ class MotionJudge {
   // most that the row's step could have had.
   void see(const records::Motor& row, Instant tick_start, std::optional<Instant> captured,
            std::int32_t speed_limit_um_s, Duration step_time = kTickPeriod, Delays delays = {});
-  // The base has a limiter, so its wheels do not jump to a command that comes while it brakes.
-  void note_limiter() { has_limiter_ = true; }
+  // The wheels do not jump to a command, so a WheelJudge must see the rows too.
+  void note_wheels_ramp() { wheels_ramp_ = true; }
   // The log says that the full brake begins with the next row.
   void note_cut() { cut_ = true; }
   // The next row brakes from a command that never came, so it may equal what the base holds.
@@ -98,7 +98,7 @@ class MotionJudge {
   Duration blend_{};
   std::optional<Duration> blend_put_off_;
   std::optional<Instant> renewed_until_;
-  bool has_limiter_ = false;
+  bool wheels_ramp_ = false;
   bool cut_ = false;
   bool lost_rise_ = false;
   bool stop_judged_ = true;

@@ -19,6 +19,11 @@ Velocity fastest_of(Velocity a, Velocity b) {
 
 void WheelJudge::see(const records::Motor& row, Duration tick_start, Duration expires) {
   check_rates(row);
+  if (limits_.base.is_keeper()) follow_stop(row, tick_start, expires);
+  last_ = row;
+}
+
+void WheelJudge::follow_stop(const records::Motor& row, Duration tick_start, Duration expires) {
   if (row.source == records::Source::kPlan) {
     stop_ = {fastest_of(row.velocity, row.base_before), expires};
   } else if (stop_ && limits_.stop_within_um == 0) {
@@ -32,7 +37,6 @@ void WheelJudge::see(const records::Motor& row, Duration tick_start, Duration ex
     }
     check_brake(row, *stop_);
   }
-  last_ = row;
 }
 
 void WheelJudge::note_renewal(const records::Motor& row, Duration valid_until) {
@@ -42,7 +46,9 @@ void WheelJudge::note_renewal(const records::Motor& row, Duration valid_until) {
 
 // A keeper's clock may be 1% off, and the record's times are whole microseconds.
 void WheelJudge::check_rates(const records::Motor& row) {
-  const Duration time = row.at - last_.at;
+  Duration time = row.at - last_.at;
+  // A limiter steps at each look. A command's row comes before that, and the base's own may not.
+  if (row.source == records::Source::kWatchdog) time += limits_.base.lag;
   if (reachable(limits_, last_.base_before, row.base_before, time * 101 / 100 + 5us)) return;
   verdict_.breach(kBounded, row.at,
                   fmt::format("{}: the wheels went from {} to {} in {:g} ms", place_of(robot_, row),

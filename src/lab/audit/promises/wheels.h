@@ -29,6 +29,7 @@ class WheelJudge {
     Duration held_back{};
   };
 
+  void follow_stop(const records::Motor& row, Duration tick_start, Duration expires);
   void check_rates(const records::Motor& row);
   void check_brake(const records::Motor& row, const Stop& stop);
 
