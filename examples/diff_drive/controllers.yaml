@@ -1,5 +1,5 @@
 # ros2_control's stock diff_drive_controller, set up for robot.toml in this folder. Put in your own
-# joints and sizes, and keep the rest. The names are the same from Humble on.
+# joints and sizes, and keep the rest. It is for Jazzy and later. For Humble, see the end.
 controller_manager:
   ros__parameters:
     # The controller sees a timeout only at its next update, so one period counts toward
@@ -22,10 +22,20 @@ diff_drive_controller:
     open_loop: false
     velocity_rolling_window_size: 2
 
-    # Leash's `brake` and `turn_brake`, in both directions. With no limit, a command that is a moment
-    # late makes the controller ask for zero at once. With a lower one, every stop takes too long.
-    # Set no other limit. Only Humble needs has_acceleration_limits.
-    linear.x.has_acceleration_limits: true
-    linear.x.max_acceleration: 4.0
-    angular.z.has_acceleration_limits: true
-    angular.z.max_acceleration: 6.0
+    # Leash's four rates, forward and in reverse. With no limit or a higher one, a command that is a
+    # moment late jerks the wheels. With a lower deceleration, every stop takes too long. Set no
+    # other limit.
+    linear.x.max_acceleration: 1.5
+    linear.x.max_acceleration_reverse: -1.5
+    linear.x.max_deceleration: -4.0
+    linear.x.max_deceleration_reverse: 4.0
+    angular.z.max_acceleration: 3.0
+    angular.z.max_acceleration_reverse: -3.0
+    angular.z.max_deceleration: -6.0
+    angular.z.max_deceleration_reverse: 6.0
+    # Humble has no limits of deceleration, and brakes by max_acceleration too. There, put these in
+    # place of those eight lines, and write max_accel = 4 and max_turn_accel = 6 in robot.toml.
+    #linear.x.has_acceleration_limits: true
+    #linear.x.max_acceleration: 4.0
+    #angular.z.has_acceleration_limits: true
+    #angular.z.max_acceleration: 6.0
