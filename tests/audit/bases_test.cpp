@@ -47,10 +47,15 @@ std::vector<Motor>::iterator after_a_gap(Doctor& run, std::int32_t over_um_s = 3
 
 TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
   for (const std::string base : {"timeout", "stamped", "keeper"}) {
-    Doctor run(with_freezes(base == "keeper" ? "" : kTimeout), base);
-    const Report report = run.audit();
-    EXPECT_EQ(report.broken_promises, 0) << base << report::to_text({report});
-    EXPECT_GT(report.metres, 0.5) << base;
+    double metres = 0;
+    for (int seed = 1; seed <= 6; ++seed) {
+      Doctor run(with_freezes(base == "keeper" ? "" : kTimeout), base, "", seed);
+      const Report report = run.audit();
+      EXPECT_EQ(report.broken_promises, 0) << base << report::to_text({report});
+      EXPECT_GT(report.metres, 0.5) << base << seed;
+      metres += report.metres;
+    }
+    EXPECT_GT(metres / 6, 1) << base;
   }
 }
 

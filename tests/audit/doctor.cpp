@@ -13,8 +13,10 @@
 namespace leash::audit {
 
 namespace fs = std::filesystem;
-Doctor::Doctor(const std::string& more, const std::string& base, const std::string& robots_keys)
-    : scenario("warmup_s = 1\nduration_s = 7" + leash::rig::quick_pool() + R"(
+Doctor::Doctor(const std::string& more, const std::string& base, const std::string& robots_keys,
+               int seed)
+    : scenario("seed = " + std::to_string(seed) + "\nwarmup_s = 1\nduration_s = 7" +
+               leash::rig::quick_pool() + R"(
 [[robots]]
 count = 2
 base = ")" + base +

@@ -21,7 +21,7 @@ class Doctor {
   // Two robots drive for eight seconds, and stop for want of plans from 3 s to 5 s. `more` may
   // begin with keys of [limits].
   explicit Doctor(const std::string& more = "", const std::string& base = "deadlines",
-                  const std::string& robots_keys = "");
+                  const std::string& robots_keys = "", int seed = 1);
 
   [[nodiscard]] const std::filesystem::path& dir() const { return folder_.path(); }
   // Writes the records as they now are.
