@@ -19,7 +19,8 @@ guard::Senses KeeperBase::sense() {
   if (const auto hello = link_.hello(now)) line_.write(hello->view());
   const keeper::Trouble trouble = link_.trouble(now);
   const bool troubled = trouble != keeper::Trouble::kNone;
-  if (troubled) stop_reason_ = reason_for(trouble);
+  present_reason_ = troubled ? reason_for(trouble) : log::Hindrance::NONE;
+  if (troubled) stop_reason_ = present_reason_;
   news_.push({trouble, link_.health(), link_.take_odometry()});
   return {.base_at_rest = link_.at_rest(now),
           .local_stop = troubled,

@@ -38,6 +38,7 @@ class KeeperBase final : public host::MotorBase {
 
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
+  log::Hindrance::Reason other_reason() const override { return present_reason_; }
   void send(const guard::Command& command) override;
   std::optional<Instant> left_at() override;
 
@@ -50,6 +51,7 @@ class KeeperBase final : public host::MotorBase {
   keeper::Link link_;
   Instant accept_by_, written_at_;  // Of the last command.
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::KEEPER_UNHEARD;
+  log::Hindrance::Reason present_reason_ = log::Hindrance::NONE;  // The tick thread's.
   boost::lockfree::spsc_queue<KeeperNews, boost::lockfree::capacity<64>> news_;
 };
 

@@ -75,8 +75,7 @@ guard::Senses Motors::sense() {
                                 : guard::Senses{.base_at_rest = own_->at_rest(),
                                                 .takes_renewals = own_->takes_renewals()};
   log::Hindrance::Reason reason = stop_reason_;
-  keepers_reason_ = senses.local_stop ? keeper->base().stop_reason() : log::Hindrance::NONE;
-  if (senses.local_stop) reason = keepers_reason_;
+  if (senses.local_stop) reason = keeper->base().stop_reason();
   if (descriptor) {
     descriptor->cancel_stale(limits_);
     senses.unseen_wait = descriptor->unseen_wait();

@@ -35,7 +35,9 @@ class Motors final : public host::MotorBase {
          std::function<void(const bases::Reckoning&)> on_odometry);
 
   guard::Senses sense() override;
-  log::Hindrance::Reason other_reason() const override { return keepers_reason_; }
+  log::Hindrance::Reason other_reason() const override {
+    return keeper ? keeper->base().other_reason() : log::Hindrance::NONE;
+  }
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
   std::optional<Instant> left_at() override;
@@ -47,7 +49,6 @@ class Motors final : public host::MotorBase {
  private:
   leash::MotorBase* const own_;
   const guard::Limits limits_;
-  log::Hindrance::Reason keepers_reason_ = log::Hindrance::NONE;  // The tick thread's.
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
 };
 

@@ -84,8 +84,7 @@ guard::Senses Base::sense() {
   if (lapsed) stop_reason_ = log::Hindrance::STOP_SOURCE_LOST;
   if (keeper_) {
     guard::Senses senses = keeper_->sense();
-    keepers_reason_ = senses.local_stop ? keeper_->stop_reason() : log::Hindrance::NONE;
-    if (senses.local_stop && !stopped && !lapsed) stop_reason_ = keepers_reason_;
+    if (senses.local_stop && !stopped && !lapsed) stop_reason_ = keeper_->stop_reason();
     senses.local_stop |= stopped || lapsed;
     return senses;
   }

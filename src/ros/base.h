@@ -41,7 +41,9 @@ class Base final : public host::MotorBase {
   void finish() { publisher_.finish(); }
 
   guard::Senses sense() override;
-  log::Hindrance::Reason other_reason() const override { return keepers_reason_; }
+  log::Hindrance::Reason other_reason() const override {
+    return keeper_ ? keeper_->other_reason() : log::Hindrance::NONE;
+  }
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
   std::optional<Instant> left_at() override {
@@ -57,7 +59,6 @@ class Base final : public host::MotorBase {
   host::MotorBase* const keeper_;
   host::StopLatch stop_;
   std::atomic<Instant> allowed_until_ = kNever;
-  log::Hindrance::Reason keepers_reason_ = log::Hindrance::NONE;  // The tick thread's.
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
   // By the newest odometry.
   std::atomic<Instant> seen_at_rest_ = Instant::min();
