@@ -39,6 +39,7 @@ DeployedKeeper::DeployedKeeper(io::Loop& loop, const KeeperSettings& settings,
                                std::function<void(const Reckoning&)> on_odometry)
     : clock_(loop.clock()),
       name_(describe(settings)),
+      medium_(settings.medium),
       limits_(limits),
       voice_(std::move(voice)),
       on_odometry_(std::move(on_odometry)),
@@ -62,7 +63,7 @@ void DeployedKeeper::meet() {
   told_health_ = news.health;  // The port may have been opened in mid-frame.
   if (news.trouble == keeper::Trouble::kOtherLimits ||
       news.trouble == keeper::Trouble::kOtherVersion) {
-    throw std::runtime_error(fmt::format("{} {}", name_, describe_trouble(news, limits_)));
+    throw std::runtime_error(fmt::format("{} {}", name_, describe_trouble(news, limits_, medium_)));
   }
 }
 
@@ -86,7 +87,7 @@ void DeployedKeeper::take(const KeeperNews& news) {
   }
   if (std::exchange(told_trouble_, news.trouble) != news.trouble) {
     const auto& say = news.trouble == keeper::Trouble::kNone ? voice_.inform : voice_.warn;
-    say(fmt::format("{} {}", name_, describe_trouble(news, limits_)));
+    say(fmt::format("{} {}", name_, describe_trouble(news, limits_, medium_)));
   }
   if (std::exchange(told_slow_, news.health.slow) != news.health.slow) {
     const auto& say = told_slow_ ? voice_.warn : voice_.inform;

@@ -42,6 +42,7 @@ class DeployedKeeper : public host::Unforked {
 
   const io::Clock& clock_;
   const std::string name_;
+  const KeeperSettings::Medium medium_;
   const guard::Limits limits_;
   const host::Voice voice_;
   const std::function<void(const Reckoning&)> on_odometry_;

@@ -38,12 +38,18 @@ std::string describe_limits(const leash_limits& theirs, const guard::Limits& our
 
 }  // namespace
 
-std::string describe_trouble(const KeeperNews& news, const guard::Limits& limits) {
+std::string describe_trouble(const KeeperNews& news, const guard::Limits& limits,
+                             KeeperSettings::Medium medium) {
   switch (news.trouble) {
     case keeper::Trouble::kNone:
       return "works now";
     case keeper::Trouble::kUnheard:
-      return "does not answer; check its power, its cable, and that [keeper] suits its firmware";
+      return fmt::format(
+          "does not answer; check its power, its cable, and that [keeper] suits its firmware{}",
+          medium == KeeperSettings::Medium::kCan
+              ? ". A burst of errors leaves the interface bus-off: take it down, and set it up "
+                "with `restart-ms 100`"
+              : "");
     case keeper::Trouble::kOtherVersion:
       return "speaks another version of the protocol; build its firmware with this release's "
              "leash_keeper.h";

@@ -5,11 +5,13 @@
 #include <string>
 
 #include "bases/keeper_base.h"
+#include "bases/keeper_settings.h"
 
 namespace leash::bases {
 
 // What is wrong, and the mend. It follows the keeper's name in a sentence.
-std::string describe_trouble(const KeeperNews& news, const guard::Limits& limits);
+std::string describe_trouble(const KeeperNews& news, const guard::Limits& limits,
+                             KeeperSettings::Medium medium);
 
 // For when `health.slow` has changed.
 std::string describe_pace(const keeper::Health& health);

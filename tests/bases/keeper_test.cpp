@@ -42,6 +42,13 @@ TEST(KeeperConfig, APortThatCannotBeOpenedIsNamed) {
 }
 
 // A pair of sockets stands for the bus, and carries the kernel's own frames.
+TEST(KeeperOnCan, ItsSilenceNamesTheMendForBusOff) {
+  using enum KeeperSettings::Medium;
+  EXPECT_THAT(describe_trouble({keeper::Trouble::kUnheard}, {}, kCan), HasSubstr("restart-ms"));
+  EXPECT_THAT(describe_trouble({keeper::Trouble::kUnheard}, {}, kUdp),
+              testing::Not(HasSubstr("restart-ms")));
+}
+
 TEST(KeeperOnCan, FramesCrossInPiecesOfEightBytesAndALostPieceCostsOnlyItsFrame) {
   std::array<int, 2> ends{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), 0);
