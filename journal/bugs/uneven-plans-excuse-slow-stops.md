@@ -16,4 +16,7 @@ little. [Timing real stops](../timed-stops.md#roughness-that-was-commanded) has 
 **Test.** `TimedStops.UnevenPlansExcuseNoSlowStopAndBlameNoSoundBase` and
 `TimedStops.AStopThatOnlyRoughOdometryExcusesClearsNothing`.
 
+**Left.** On random uneven plans, 39 of 1,000 such bases pass their first stop: `suites/uneven-plans-excuse-first-slow-stop`. The rule that found more
+[also halted sound bases](../timed-stops.md#stops-that-follow-a-plans-own-slowing).
+
 **Cost.** Five false halts in 1,360,000 simulated stops, all on the two roughest kinds of odometry.

@@ -542,12 +542,13 @@ TEST(FollowingCheck, StampsThatAreOverASecondOldNeverEndTheHalt) {
   }
 }
 
-// How often a base that obeys so late sets off, before it is blamed.
+// How often a base that obeys so late sets off, before it is blamed. 0 if it never is.
 int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late, double gain = 1) {
   FollowingCheck check({});
   std::deque<Velocity> queue(ticks_late);
   int runs = 0;
-  for (Instant now{1h}; now < Instant(61min) && !check.take_overrun(); now += kTickPeriod) {
+  for (Instant now{1h}; !check.take_overrun(); now += kTickPeriod) {
+    if (now > Instant(70min)) return 0;
     const bool halted = check.astray(now);
     queue.push_back(guard::step_toward({}, queue.back(), {halted ? 0 : speed, 0}));
     check.on_command(now, queue.back(), halted ? Source::kBrake : Source::kPlan);
@@ -572,6 +573,78 @@ TEST(FollowingCheck, ABaseThatActsLateAndBackwardIsBlamedForItsSecondRun) {
       EXPECT_TRUE(runs == 1 || runs == 2) << runs << " at " << ticks_late;
     }
   }
+}
+
+TEST(FollowingCheck, ARunOfOver16CmIsNoBounce) {
+  EXPECT_EQ(runs_of_a_late_base(500'000, 30, -1), 1);
+}
+
+TEST(FollowingCheck, ABaseThatActsAfterTheHaltHasEndedIsBlamedToo) {
+  for (std::size_t ticks_late = 150; ticks_late <= 350; ++ticks_late) {
+    for (const std::int32_t speed : {300'000, 900'000}) {
+      EXPECT_GT(runs_of_a_late_base(speed, ticks_late), 0) << speed << " at " << ticks_late;
+    }
+  }
+}
+
+TEST(FollowingCheck, DISABLED_ABaseThatActsTwoRetriesLateIsBlamed) {
+  EXPECT_GT(runs_of_a_late_base(300'000, 375), 0);
+}
+
+TEST(FollowingCheck, ABlockedRobotMayBePulledFreeOnceItIsParked) {
+  for (const bool parked : {false, true}) {
+    Bench bench({.gain = 0});
+    bench.run(0.5, 700ms);
+    bench.check.set_may_be_moved(parked);
+    bench.drive.bias = -0.4;
+    bench.run(0, 1s);
+    bench.drive = {};
+    bench.check.set_may_be_moved(false);
+    bench.run(0.5, 5s);
+    EXPECT_EQ(bench.overran, !parked);
+    EXPECT_EQ(bench.fastest > 0.49, parked);
+  }
+}
+
+TEST(FollowingCheck, CoarseCountsThatLoseOneReadingInFiveAreNoFault) {
+  for (std::size_t i = 0; i < kCoarse.size(); ++i) {
+    Bench bench(kCoarse[i], i);
+    bench.spoil = [count = 0](Odometry&) mutable { return ++count % 5 != 0; };
+    Random random(i);
+    const double top = kCoarse[i].turns ? 1.5 : 1;
+    int overruns = 0;
+    int slow_stops = 0;
+    for (int stop = 0; stop < 1000; ++stop) {
+      const double speed = random.chance(0.5) ? top : random.uniform(-top, top);
+      stop_from(bench, speed, from_seconds(random.uniform(0.1, 1.5)));
+      overruns += std::exchange(bench.overran, false);
+      slow_stops += std::exchange(bench.slow, false);
+    }
+    EXPECT_EQ(overruns, 0) << i;
+    EXPECT_EQ(slow_stops, 0) << i;
+    EXPECT_GT(bench.stops.size(), 300) << i;
+  }
+}
+
+TEST(FollowingCheck, ALimiterIsFoundThoughOneReadingInFiveIsLost) {
+  for (int phase = 0; phase < 25; ++phase) {
+    Bench bench({.limiter_per_s2 = 1, .window = 10, .loops_a_reading = 10});
+    bench.spoil = [count = phase / 5](Odometry&) mutable { return ++count % 5 != 0; };
+    for (int step = 1; step <= 10; ++step) bench.run(0.056 * step, 200ms);
+    bench.run(0.56, phase % 5 * kTickPeriod);
+    bench.run(0, 1s);
+    EXPECT_TRUE(bench.overran || bench.slow) << phase;
+  }
+}
+
+TEST(FollowingCheck, DISABLED_ACountersWrapThatADriverAveragesIsNoFault) {
+  Bench bench({});
+  bench.run(0.5, 1s);
+  bench.drive.bias = -12.5 / 5;
+  bench.run(0.5, 100ms);
+  bench.drive.bias = 0;
+  bench.run(0.5, 5s);
+  EXPECT_FALSE(bench.fault());
 }
 
 TEST(FollowingCheck, ARobotMayBounceBackFromEachBlockedStart) {
@@ -632,6 +705,21 @@ TEST(TimedStops, UnevenPlansExcuseNoSlowStopAndBlameNoSoundBase) {
     EXPECT_FALSE(bench.fault());
     EXPECT_GT(bench.fastest, 0.8);
   }
+}
+
+TEST(TimedStops, DISABLED_OnUnevenPlansABaseThatTakes530MsHaltsInItsFirstStop) {
+  int unhalted = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    Bench bench(
+        {.limiter_per_s2 = 1 / 0.53, .loops_a_reading = seed % 2 == 0 ? 2 : 10, .noise = 0.01},
+        seed);
+    Random random(seed);
+    for (int plan = 0; plan < 12; ++plan)
+      bench.run(random.uniform(0.5, 1), from_seconds(random.uniform(0.06, 0.3)));
+    stop_from(bench, 1, 340ms);
+    unhalted += !bench.fault();
+  }
+  EXPECT_EQ(unhalted, 0);
 }
 
 TEST(TimedStops, AStopThatOnlyRoughOdometryExcusesClearsNothing) {

@@ -215,6 +215,7 @@ void DeployedRobot::set_priority(TaskId id, double priority) {
 void DeployedRobot::follow_tasks() {
   new_tasks_.post([this] {
     host_.control()->follow_tasks();
+    base_.set_parked(tasks().head().task == nullptr);
     if (change_listener_) change_listener_();
   });
 }

@@ -14,7 +14,7 @@ from rig.stalls import Stalls
 BODY = """
 import collections
 rate, every, delay, smoothing, noise = {rate}, {every}, {delay}, {smoothing}, {noise}
-commands, shown, plain_note = collections.deque(), 0.0, note
+commands, shown, pull, plain_note = collections.deque(), 0.0, 0.0, note
 
 def note(kind, *what):
     if kind == "tick":
@@ -37,7 +37,7 @@ def measure():
             wanted = told if clock < until else 0
             speed += max(-rate / 1000, min(rate / 1000, wanted - speed))
             shown += (speed - shown) / max(1, smoothing * 1000)
-        robot.add_odometry(stamp, shown + dice.gauss(0, noise) * (abs(shown) > 0.005), 0)
+        robot.add_odometry(stamp, shown + pull + dice.gauss(0, noise) * (abs(shown) > 0.005), 0)
 
 def started():
     threading.Thread(target=measure, daemon=True).start()
@@ -112,3 +112,18 @@ def test_a_sound_robot_has_its_stops_timed_and_raises_no_alarm(site, odometry):
                   if float(stop["from_v"]) > 0.9)
     lag = odometry.get("delay", 0) + odometry.get("smoothing", 0)
     assert len(took) >= 3 and abs(took[len(took) // 2] - 250 - 1000 * lag) < 60, took
+
+
+@pytest.mark.parametrize("before, after", [("set_task('')", "set_task('go')"),
+                                           ("set_local_stop(True)", "set_local_stop(False)")])
+def test_a_blocked_robot_may_be_pulled_free(site, before, after):
+    robot = start(site, rate=0, every=0.02)
+    need(wait_for(lambda: robot.do("(halt := robot.halt()) and halt.code == 'base_astray'"), 30),
+         f"it was never blocked: {robot.said()}")
+    robot.do(f"robot.{before}")
+    robot.do("pull = -0.4")
+    time.sleep(1)
+    robot.do("rate, pull = 4, 0")
+    robot.do(f"robot.{after}")
+    freed = now()
+    assert wait_for(lambda: robot.metres(freed) > 0.5, 30), robot.said()

@@ -45,6 +45,7 @@ guard::Senses CheckedBase::sense() {
   if (restraints.held) stops |= log::as_set(log::Hindrance::HELD);
   stops_ = stops;
   stops_since_ |= stops;
+  check_.set_may_be_moved(parked_ || (stops & log::as_set(log::Hindrance::LOCAL_STOP)) != 0);
   // A stopped robot is often pushed, and the stop is then the better explanation.
   if (stops_slowly_.is_set() && !overran) {
     senses.local_stop = true;

@@ -25,6 +25,8 @@ class CheckedBase final : public MotorBase {
     overran_.set(false);
     stops_slowly_.set(false);
   }
+  // It has no task. From any thread.
+  void set_parked(bool parked) { parked_ = parked; }
   // Oldest first. For one thread.
   bool take_timed_stop(robot::TimedStop& stop) { return timed_stops_.pop(stop); }
   // Counts a change of the models that may plan. From any thread.
@@ -64,6 +66,7 @@ class CheckedBase final : public MotorBase {
   Restraints::Flag& stops_slowly_;
   FollowingCheck check_;
   std::atomic<std::uint32_t> pins_ = 0;
+  std::atomic<bool> parked_ = false;
   Instant seen_at_rest_ = kNever;  // By the last sense().
   std::atomic<Instant> rested_at_ = kNever;
   std::atomic<Instant> driven_at_ = Instant::min();

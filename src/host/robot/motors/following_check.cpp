@@ -20,6 +20,7 @@ constexpr Duration kLongestStep = 200ms;
 // long. A bounce goes no further than this times the noise: 16 cm by default.
 constexpr Duration kBounceWithin = 2s;
 constexpr double kBounceS = 2;
+constexpr double kRounding = 1e-6;
 constexpr Duration kHold = 3s;
 constexpr Duration kLongestUnwatched = 1s;
 
@@ -42,7 +43,10 @@ double FollowingCheck::Step::slack(Duration lag) const {
 }
 
 bool FollowingCheck::Excess::add(const Step& step, Duration lag) {
-  const double over = step.distance_over();
+  // The reading that was lost may be the low one that cancels a burst of coarse counts.
+  const double over = step.distance_over() / (step.follows_loss ? 2 : 1);
+  if (step.follows_loss && step.seconds > to_seconds(kLongestBurst - kTickPeriod))
+    growing_since = kNever;
   if (sum == 0) since = step.at;
   sum = std::max(sum + over, 0.0);
   growing_since = over > 0 ? std::min(growing_since, step.at) : kNever;
@@ -87,7 +91,7 @@ void FollowingCheck::on_odometry(Instant arrived, Instant stamp, double linear_m
   }
   const std::array speeds{linear_m_s, angular_rad_s};
   const Steps steps = steps_of(measured, speeds, told);
-  measured_at_ = measured;
+  last_gap_ = measured - std::exchange(measured_at_, measured).value_or(measured);
   if (is_lone_leap(steps)) return;
   const Step& ahead = steps.front();
   const bool moves = ahead.low != 0 || ahead.high != 0 || std::abs(ahead.speed) > ahead.noise;
@@ -116,7 +120,8 @@ FollowingCheck::Steps FollowingCheck::steps_of(Instant measured, StopTimer::Spee
                   .speed = speeds[way / 2] * (way % 2 == 0 ? 1 : -1),
                   .low = std::min(one_end, other_end),
                   .high = std::max(one_end, other_end),
-                  .noise = tolerance_.noise.*axis * 1e-6};
+                  .noise = tolerance_.noise.*axis * 1e-6,
+                  .follows_loss = std::chrono::abs(passed - 2 * last_gap_) < last_gap_ / 2};
   }
   return steps;
 }
@@ -138,7 +143,9 @@ void FollowingCheck::judge(const Steps& steps, bool unbroken) {
     const Step& step = steps[way];
     behind |= shortfall_[way].add(step);
     rebounds_[way].net += step.speed * step.seconds;
-    rebounds_[way].distance += std::max(step.distance_over(), 0.0);
+    if (step.distance_over() > 0 && !may_be_moved_) {
+      rebounds_[way].distance += (step.speed - step.most()) * step.seconds;
+    }
     if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
       overran_ |= blames_the_base(excess.since, step, rebounds_[way]);
       // While there are no commands, the guard already waits for rest.
@@ -166,9 +173,10 @@ bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
 bool FollowingCheck::blames_the_base(Instant since, const Step& step, const Rebound& rebound) {
   // A base that acts late seems blocked, and then makes its run. One short run may be a bump or a
   // bounce. But what really blocks a robot does so at the same place each time.
-  if (blocked_at_ >= since - kHold) {
-    return rebound.distance > step.noise * kBounceS || rebound.crept > step.noise * kSlackS;
-  }
+  const bool has_crept = rebound.crept > step.noise * kSlackS;
+  if (blocked_at_ >= since - kHold)
+    return has_crept || rebound.distance > step.noise * kBounceS + kRounding;
+  if (has_crept && !has_followed_ && !may_be_moved_) return true;
   // A robot that is pushed while it stands says nothing of its brakes either.
   return driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);
 }

@@ -25,6 +25,8 @@ class FollowingCheck {
   // Both in order of time.
   void on_command(Instant sent, Velocity velocity, guard::Source source);
   void on_odometry(Instant arrived, Instant stamp, double linear_m_s, double angular_rad_s);
+  // The robot is parked or stopped, as it is before a person pulls it free.
+  void set_may_be_moved(bool may) { may_be_moved_ = may; }
 
   // True once after the base has overrun its commands. It cannot be relied on to stop.
   bool take_overrun();
@@ -65,6 +67,7 @@ class FollowingCheck {
     double low = 0;
     double high = 0;
     double noise = 0;
+    bool follows_loss = false;  // It came twice as long after the last as that did.
 
     [[nodiscard]] double most() const;
     [[nodiscard]] double distance_over() const;
@@ -89,7 +92,7 @@ class FollowingCheck {
   };
   // One direction, for a base that has stood though it was told to move.
   struct Rebound {
-    double distance = 0;  // Beyond the band, since it last stood so.
+    double distance = 0;  // Beyond its commands, since it last stood so.
     double net = 0;       // From where it first stood so, with no command followed since.
     double crept = 0;     // What that was when it last stood so.
   };
@@ -109,6 +112,7 @@ class FollowingCheck {
   std::array<Shortfall, 4> shortfall_{};
   std::array<Rebound, 4> rebounds_{};
   std::optional<Instant> measured_at_;
+  Duration last_gap_{};
   Span last_told_;                            // That the last reading was judged by.
   Span before_gap_;                           // The same, before the last gap in the readings,
   Instant gap_shows_until_ = Instant::min();  // and until when they may still show it.
@@ -118,6 +122,7 @@ class FollowingCheck {
   Instant leapt_at_ = Instant::min();         // The last that was too fast all by itself.
   bool has_followed_ = true;                  // A command, since it was last blocked.
   Instant held_until_ = Instant::min();
+  bool may_be_moved_ = false;
   bool overran_ = false;
   mutable double measured_m_ = -1;
   std::optional<std::int64_t> unwatched_commands_;  // Those that moved it. None before any reading.

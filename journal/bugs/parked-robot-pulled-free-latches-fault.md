@@ -1,0 +1,13 @@
+# A blocked robot that was parked and pulled free latched a fault
+
+Area: bases. Status: fixed.
+
+**Found by** a model testing the fix for [a late, backward base](late-backward-base-never-latches.md).
+
+**Showed.** A pull of 0.4 m, a second after the park, latched `base_overran`.
+
+**Cause.** Odometry cannot tell a pull from a late base's run, and the check was not told of the park.
+
+**Fix.** A parked or locally stopped robot's run is not measured. A late base that is parked after each try is still blamed once it has been blocked at two places.
+
+**Test.** `FollowingCheck.ABlockedRobotMayBePulledFreeOnceItIsParked`, and `test_a_blocked_robot_may_be_pulled_free` in `tests/real/stops`.
