@@ -8,7 +8,7 @@ Area: library. Status: fixed.
 
 **Cause.** Each file was read as the ROS bridge's.
 
-**Fix.** The check shows such a file, and says which robots take it. It still exits with 2, since a bridge could not start on that file.
+**Fix.** The check shows such a file, and says which robots take it. It exits with 2, since a bridge could not start on that file, unless `--obeys-deadlines` says which robot is meant.
 
 **Test.** `test_a_config_that_only_a_library_robot_takes_is_shown` in `tests/real/programs/test_checks.py`.
 

@@ -15,7 +15,7 @@ enum class Exit : int {
   kBrokenPromise = 1,
   kBadInput = 2,
   kNodeCrashed = 3,
-  kNotKnown = 3,  // Only of `log`, which runs no node.
+  kNotKnown = 3,  // Only of `log` and `robot`, which start no other node.
   kFleetWarning = 4,
   kFleetFault = 5,
 };

@@ -24,27 +24,30 @@ inline Result<> check_may_be_folder(std::filesystem::path path) {
   return {};
 }
 
-// `read` takes the config's keys, which then go to `run`, or with --check to `show`.
+using NodeCheck = std::function<Result<Exit>(const std::filesystem::path&)>;
+
+// The usual --check: `read` takes the config's keys, which then go to `show`.
 template <typename Config>
-CLI::App& add_node_command(CLI::App& app, const std::string& node, const std::string& summary,
-                           Config (*read)(config::Table), const NodeAction<Config>& run,
-                           const NodeAction<Config>& show,
-                           const std::string& check_summary = "Show what the config says, and exit",
-                           Error (*explain_refusal)(const std::filesystem::path&,
-                                                    Error) = nullptr) {
+NodeCheck showing(Config (*read)(config::Table), const NodeAction<Config>& show) {
+  return [=](const std::filesystem::path& file) {
+    return host::load_config(file, read).and_then(show);
+  };
+}
+
+// `read` takes the config's keys, which then go to `run`.
+template <typename Config>
+CLI::App& add_node_command(
+    CLI::App& app, const std::string& node, const std::string& summary,
+    Config (*read)(config::Table), const NodeAction<Config>& run, const NodeCheck& check_file,
+    const std::string& check_summary = "Show what the config says, and exit") {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto check = std::make_shared<bool>();
   CLI::App& command = add_command(
       app, node, summary, fmt::format("{0} {1} /etc/leash/{1}.toml", app.get_name(), node), [=] {
-        if (!*check) {
-          host::Signals::defer_reloads();
-          host::route_spdlog_to_console();
-        }
-        Result<Config> config = host::load_config(*file, read);
-        if (*check && !config && explain_refusal != nullptr) {
-          config = tl::unexpected(explain_refusal(*file, config.error()));
-        }
-        return config.and_then(*check ? show : run);
+        if (*check) return check_file(*file);
+        host::Signals::defer_reloads();
+        host::route_spdlog_to_console();
+        return host::load_config(*file, read).and_then(run);
       });
   command.add_option("CONFIG", *file, fmt::format("The {}'s config file", node))->required();
   command.add_flag("--check", *check, check_summary);

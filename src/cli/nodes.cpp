@@ -134,7 +134,7 @@ void add_server_command(CLI::App& app) {
   };
   CLI::App& server = add_node_command(
       app, "server", "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
-      host::read_server_config, serve, check,
+      host::read_server_config, serve, showing(host::read_server_config, check),
       "Make one call to the model, explain any mismatch, and exit");
   server.add_option("--image", preview->image, "Show the model's inputs and plan for this JPEG")
       ->needs("--check");
@@ -228,10 +228,12 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
 
 void add_nodes(CLI::App& app) {
   add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
-                   host::read_relay_config, run_relay, show_relay);
+                   host::read_relay_config, run_relay,
+                   showing(host::read_relay_config, show_relay));
   add_server_command(app);
   add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
-                   archive::read_service_config, run_archive, show_archive);
+                   archive::read_service_config, run_archive,
+                   showing(archive::read_service_config, show_archive));
 }
 
 }  // namespace leash::cli

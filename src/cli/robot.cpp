@@ -21,29 +21,40 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
   robot.custodian().begin_last_call();
   bridge.finish();
   robot.close_fleet_link();
-  if (robot.save_restraints() && robot.await_log()) return Exit::kWell;
-  host::warn(
-      "the robot has stopped, but its disk does not answer; its last restraints and records may be "
-      "lost");
+  const bool answers = robot.save_restraints() && robot.await_log();
+  if (answers && robot.has_saved_all()) return Exit::kWell;
+  host::warn(fmt::format(
+      "the robot has stopped, but its disk {}; its last restraints and records may be lost",
+      answers ? "has failed or is too slow" : "does not answer"));
+  if (answers) return Exit::kNotKnown;
   robot.custodian().finish();
-  std::exit(static_cast<int>(Exit::kWell));
+  std::exit(static_cast<int>(Exit::kNotKnown));
+}
+
+Result<Exit> show_any_robot(const host::RobotConfig& robot) {
+  TRY(check_may_be_folder(robot.log_folder));
+  TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
+  fmt::print("{}", host::describe(robot));
+  return Exit::kWell;
 }
 
 Result<Exit> show_robot(const ros::BridgeConfig& config) {
-  const host::RobotConfig& robot = config.robot;
-  TRY(check_may_be_folder(robot.log_folder));
-  TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
-  fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros, config.keeper));
+  TRY(show_any_robot(config.robot));
+  fmt::print("{}", ros::describe(config.ros, config.keeper));
   return Exit::kWell;
 }
 
 // A file does not say which kind of robot it is for.
-Error show_library_robot(const std::filesystem::path& file, Error refusal) {
-  if (const auto config = host::load_config(file, host::read_deadline_robot_config)) {
-    fmt::print("{}", host::describe(*config));
-    refusal.message += ". A C++ or Python robot whose base obeys deadlines takes the file as it is";
-  }
-  return refusal;
+Result<Exit> check_robot(const std::filesystem::path& file, bool obeys_deadlines) {
+  const auto as_library = [&] { return host::load_config(file, host::read_deadline_robot_config); };
+  if (obeys_deadlines) return as_library().and_then(show_any_robot);
+  const Result<ros::BridgeConfig> bridge = host::load_config(file, ros::read_config);
+  if (bridge) return show_robot(*bridge);
+  const Result<host::RobotConfig> library = as_library();
+  if (!library) return tl::unexpected(bridge.error());
+  fmt::print("{}", host::describe(*library));
+  return fail("{}. For a C++ or Python robot whose base obeys deadlines, add --obeys-deadlines",
+              bridge.error().message);
 }
 
 struct BaseTestFlags {
@@ -72,10 +83,14 @@ void add_base_test(CLI::App& app) {
 
 void add_robot(CLI::App& app) {
   add_base_test(app);
+  const auto obeys = std::make_shared<bool>();
   add_node_command(app, "robot",
                    "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
-                   ros::read_config, run_robot, show_robot, "Show what the config says, and exit",
-                   show_library_robot);
+                   ros::read_config, run_robot,
+                   [obeys](const std::filesystem::path& file) { return check_robot(file, *obeys); })
+      .add_flag("--obeys-deadlines", *obeys,
+                "Check the config for a C++ or Python robot whose base obeys deadlines")
+      ->needs("--check");
 }
 
 }  // namespace leash::cli

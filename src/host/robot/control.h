@@ -81,6 +81,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   [[nodiscard]] Instant send_from() const { return robot_ ? robot_->send_from() : kNever; }
   // It has shut down.
   [[nodiscard]] bool done() const { return robot_ && robot_->done(); }
+  [[nodiscard]] bool has_ended_log() { return robot_ && robot_->pilot().has_ended_log(); }
 
   // `captured` is on the board's clock. Returns the number of the newest frame.
   // With several cameras, a frame waits for a new image from each. A `raw` one stands in place of

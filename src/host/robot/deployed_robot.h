@@ -98,6 +98,8 @@ class DeployedRobot {
   // it.
   bool save_restraints() { return restraints_.flush(10s); }
   bool await_log() { return host_.await_log(3s); }
+  // After those, on the loop's thread: the disk took the last restraints and records.
+  bool has_saved_all() { return !restraints_.saving_fails() && host_.control()->has_ended_log(); }
   [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
   [[nodiscard]] CheckedBase& base() { return base_; }

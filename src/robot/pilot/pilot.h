@@ -115,6 +115,8 @@ class Pilot {
   void shut_down(Instant now, log::End end = {});
   // The end is durable, or the disk has had two seconds to make it so.
   [[nodiscard]] bool done() const { return done_; }
+  // Its last record is on the disk.
+  [[nodiscard]] bool has_ended_log() const { return feed_.finished(); }
   // Its last command was zero and left in time, and the end is durable.
   [[nodiscard]] bool ended_at_rest() const {
     return feed_.finished() && logged_ == Logged::kAtRest;

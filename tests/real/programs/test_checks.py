@@ -23,6 +23,10 @@ def test_a_config_that_only_a_library_robot_takes_is_shown(site):
     check = site.leash("robot", "robot-1.toml", "--check")
     assert "robot robot-1" in check.stdout and "whose base obeys deadlines" in check.stderr
     assert check.returncode == 2, "the bridge could not start on it"
+    check = site.leash("robot", "robot-1.toml", "--check", "--obeys-deadlines")
+    assert (check.returncode, check.stderr) == (0, "") and "robot robot-1" in check.stdout
+    site.robot_config("robot-1", limits="brake = 1")
+    assert site.leash("robot", "robot-1.toml", "--check", "--obeys-deadlines").returncode == 2
 
 
 def test_a_relays_check_reads_the_packaged_services_notes(make_site):

@@ -20,6 +20,26 @@ def test_only_a_pressed_stop_is_called_a_local_stop(site):
     assert halts_for(robot, "local_stop")
 
 
+def on_a_bad_card(site, monkeypatch, **how):
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/restraints/slow_card.c", "-o", "card.so",
+        cwd=site.folder)
+    robot = RosRobot(site, **how)
+    robot.stop()
+    with monkeypatch.context() as changed:
+        changed.setenv("LD_PRELOAD", "./card.so")
+        robot.start()
+    return robot
+
+
+def test_an_exit_that_a_failed_disk_cannot_log_is_no_success(site, monkeypatch):
+    robot = on_a_bad_card(site, monkeypatch)
+    robot.stop_node(), robot.instruct()
+    assert robot.drives(60)
+    site.write("failed", "")
+    robot.stop()
+    assert robot.bridge.returncode == 3 and "records may be lost" in robot.said()
+
+
 def test_a_hung_disk_holds_back_the_ends_of_tasks_but_not_the_exit(site, monkeypatch):
     def policy(_):
         sleep(0.05)
@@ -27,13 +47,7 @@ def test_a_hung_disk_holds_back_the_ends_of_tasks_but_not_the_exit(site, monkeyp
             site.write("hung", "")
         return {"actions": steady(0.5), "done": [float(done)]}
 
-    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/restraints/slow_card.c", "-o", "card.so",
-        cwd=site.folder)
-    robot = RosRobot(site, model=Kserve(policy))
-    robot.stop()
-    with monkeypatch.context() as changed:
-        changed.setenv("LD_PRELOAD", "./card.so")
-        robot.start()
+    robot = on_a_bad_card(site, monkeypatch, model=Kserve(policy))
     robot.stop_node()
     lists = robot.node().listen("/leash/task_list")
     robot.once("/leash/task", '{"id": "a", "instruction": "go"}')
@@ -51,4 +65,4 @@ def test_a_hung_disk_holds_back_the_ends_of_tasks_but_not_the_exit(site, monkeyp
     robot.once("/leash/task", '{"id": "none", "cancel": true}')  # A list follows each status.
     assert "aisle" in str(lists.heard("/leash/task_list")[-1])
     robot.stop()
-    assert robot.bridge.returncode == 0 and "its disk does not answer" in robot.said()
+    assert robot.bridge.returncode == 3 and "its disk does not answer" in robot.said()

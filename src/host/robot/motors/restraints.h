@@ -93,6 +93,8 @@ class Restraints {
   [[nodiscard]] bool has_saved(Receipt receipt) const { return saved_receipts_ >= receipt; }
   // For an exit. It saves all, with nothing put off. False if the disk has not answered in time.
   bool flush(Duration patience);
+  // Neither copy took the last save.
+  [[nodiscard]] bool saving_fails() const { return saving_fails_; }
 
   // These two are the robot's own software's.
   void set_hold(bool hold);
