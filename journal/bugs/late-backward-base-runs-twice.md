@@ -1,6 +1,6 @@
 # A late base ran twice before its fault latched, or for ever if it was over 3 s late
 
-Area: bases. Status: fixed, but for a delay that matches the retries.
+Area: bases. Status: fixed.
 
 **Found by** a model testing motor bases.
 
@@ -10,7 +10,9 @@ Area: bases. Status: fixed, but for a delay that matches the retries.
 
 **Fix.** The whole run counts. That rule holds until the base follows a command, unless the robot is parked or stopped.
 
-**Left.** If the delay is a multiple of the time between retries, each run falls within a later retry. Commands and readings are then those of a sound robot that gets a little further each time.
-Most such bases drift out of step, and latch within 11 runs. Of the delays from 3 to 20 s, only 7.46 to 7.58 s at 0.3 m/s never did: `suites/base-late-by-two-retries`.
+That alone missed delays of 3.5 to 4 s, and some near 7: each run fell within a later retry, and looked sound. So retries now come unevenly, after 3 to 4 s. Every delay up to 20 s then latches
+within two minutes.
+
+**Cost.** A robot that is blocked more than once waits 0.5 s longer, on average.
 
 **Test.** `FollowingCheck.ARunOfOver16CmIsNoBounce` and `ABaseThatActsAfterTheHaltHasEndedIsBlamedToo`.

@@ -548,7 +548,7 @@ int runs_of_a_late_base(std::int32_t speed, std::size_t ticks_late, double gain 
   std::deque<Velocity> queue(ticks_late);
   int runs = 0;
   for (Instant now{1h}; !check.take_overrun(); now += kTickPeriod) {
-    if (now > Instant(70min)) return 0;
+    if (now > Instant(62min)) return 0;
     const bool halted = check.astray(now);
     queue.push_back(guard::step_toward({}, queue.back(), {halted ? 0 : speed, 0}));
     check.on_command(now, queue.back(), halted ? Source::kBrake : Source::kPlan);
@@ -580,15 +580,11 @@ TEST(FollowingCheck, ARunOfOver16CmIsNoBounce) {
 }
 
 TEST(FollowingCheck, ABaseThatActsAfterTheHaltHasEndedIsBlamedToo) {
-  for (std::size_t ticks_late = 150; ticks_late <= 350; ++ticks_late) {
+  for (std::size_t ticks_late = 150; ticks_late <= 1000; ++ticks_late) {
     for (const std::int32_t speed : {300'000, 900'000}) {
       EXPECT_GT(runs_of_a_late_base(speed, ticks_late), 0) << speed << " at " << ticks_late;
     }
   }
-}
-
-TEST(FollowingCheck, DISABLED_ABaseThatActsTwoRetriesLateIsBlamed) {
-  EXPECT_GT(runs_of_a_late_base(300'000, 375), 0);
 }
 
 TEST(FollowingCheck, ABlockedRobotMayBePulledFreeOnceItIsParked) {

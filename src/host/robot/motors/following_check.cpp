@@ -24,6 +24,11 @@ constexpr double kRounding = 1e-6;
 constexpr Duration kHold = 3s;
 constexpr Duration kLongestUnwatched = 1s;
 
+// Under even retries, a base that is just so late would make each run during a later retry.
+Duration hold_after(std::int64_t shortfalls) {
+  return kHold + shortfalls * (shortfalls - 1) * 309ms % 1s;
+}
+
 }  // namespace
 
 void FollowingCheck::Span::include(Velocity velocity) {
@@ -155,7 +160,8 @@ void FollowingCheck::judge(const Steps& steps, bool unbroken) {
     if (step.low > 0 && step.speed > step.noise && !astray(measured)) has_followed_ = true;
     still &= step.speed <= step.noise;
   }
-  if (behind) held_until_ = measured + kHold;
+  if (behind && !astray(measured)) ++shortfalls_;
+  if (behind) held_until_ = measured + hold_after(shortfalls_);
   if (still) still_at_ = measured;
   if (still && behind) {
     blocked_at_ = measured;

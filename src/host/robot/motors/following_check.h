@@ -121,6 +121,7 @@ class FollowingCheck {
   Instant blocked_at_ = Instant::min();       // The last of those that should have shown motion.
   Instant leapt_at_ = Instant::min();         // The last that was too fast all by itself.
   bool has_followed_ = true;                  // A command, since it was last blocked.
+  std::int64_t shortfalls_ = 0;               // That began a hold.
   Instant held_until_ = Instant::min();
   bool may_be_moved_ = false;
   bool overran_ = false;
