@@ -30,4 +30,4 @@ The bridge also warns at its start. A base whose odometry comes from another pro
 **Cost.** With `Twist`, a gap in odometry of 0.1 s, at 50 Hz, now brakes the robot.
 
 **Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
-See `test_a_paused_controller_moves_on_no_old_command`.
+See `test_a_paused_controller_moves_on_no_old_command`. The script `ros/paused-twist-base-gets-old-commands` shows the rest.

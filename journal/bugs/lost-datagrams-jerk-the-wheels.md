@@ -15,4 +15,5 @@ a `Twist`.
 
 **Left.** Odometry is overdue only after 0.1 to 0.2 s, and the controller brakes from 40 ms. So, on paper, a link that
 returns before the commands reach zero still brings a step of about 0.3 m/s with odometry at 50 Hz, and 0.7 at 10 Hz.
-Only a controller that confirms commands or limits its own rise, as a keeper does, can close that.
+Only a controller that confirms commands or limits its own rise, as a keeper does, can close that. Until odometry is overdue, the sender has seen
+just what it sees on a sound link, so it must send what it would send there. The script `bases/link-returns-in-mid-brake` shows 0.24 m/s.
