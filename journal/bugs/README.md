@@ -13,16 +13,19 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A base that acted 0.7 s late lunged every few seconds, and no fault was latched](late-base-never-latches.md) | fixed |
 | [A base that only knows a timeout applies a stale command](known-c30-late-write.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A base that ran late and backward passed for bouncing](late-backward-base-never-latches.md) | fixed |
+| [A blocked robot that was parked and pulled free latched a fault](parked-robot-pulled-free-latches-fault.md) | fixed |
 | [A board that restarted at once lost its first tick on a keeper](quick-restart-loses-first-tick.md) | fixed |
 | [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
 | [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A controller on TCP could not drive if it sent anything back](tcp-controller-that-replies.md) | fixed |
+| [A floor on frozen robots' metres was halved for the keeper, with a wrong reason](frozen-keeper-drives-less.md) | fixed |
 | [A format with few decimals sent speeds over the limit](coarse-format-passes-limit.md) | fixed |
 | [A frozen stamp that jittered passed for a running clock](converted-stamp-hides-frozen-odometry.md) | fixed |
 | [A full pty blocked the motor loop for good](full-pty-blocks-motor-loop.md) | fixed |
 | [A keeper drove through a tick of the brake on the renewal of a plan that was refused](keeper-drives-on-refused-plan.md) | fixed |
 | [A keeper turned away the first zero of a robot that restarted at once](quick-restart-meets-own-command.md) | fixed |
 | [A keeper turned tighter than any of its commands](keeper-turns-tighter-than-least-radius.md) | fixed |
+| [A late base ran twice before its fault latched, or for ever if it was over 3 s late](late-backward-base-runs-twice.md) | fixed |
 | [A late blend sped up a base that reads stamps](late-blend-speeds-up-a-stamped-base.md) | fixed |
 | [A late tick on a slow link carried a plan past its age limits](late-tick-outlasts-expiry-on-timeout-base.md) | fixed |
 | [A link of 0.1 to 3 ms made the loop skip ticks](handed-on-commands-skip-ticks.md) | fixed |
@@ -41,12 +44,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
 | [A sound robot was halted for a plan that slowed before an eased stop](slowing-plan-passes-for-slow-stop.md) | fixed |
 | [A stall in a tick that was put off leaves a keeper's link no time](keeper-link-has-no-time-after-a-wait.md) | fixed |
+| [A stall made a stamped base's wheels dip and jump back, and the audit passed that](stamped-base-dips-and-jumps.md) | fixed |
 | [A stopped robot set off when its base's driver woke](queued-command-moves-stopped-robot.md) | fixed |
 | [A timeout of 0 passed for a base that obeys deadlines](zero-timeout-passes-for-deadlines.md) | fixed |
 | [After a lost command of a brake, an uneven link crowded later steps](lost-brake-crowds-steps.md) | fixed |
 | [After a replug, a forked child kept the keeper's port](replugged-keeper-stays-locked-by-child.md) | fixed |
 | [After an outage on UDP, wheels that had stopped were told 1 m/s in one step](lost-datagrams-jerk-the-wheels.md) | fixed for long outages, and open for short ones |
 | [Another program's baud rate halted the robot for good](probed-port-halts-keeper-for-good.md) | fixed |
+| [Coarse odometry that lost readings latched a false fault](lost-readings-latch-false-fault.md) | fixed, but for a wrap that a driver averages |
 | [Commands that left the queue after `accept_by` were confirmed](slow-reader-discard-confirmed.md) | fixed |
 | [Each lost command of a brake cost the stop a tick](lost-brakes-draw-stop-out.md) | fixed |
 | [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
@@ -74,6 +79,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The bench test printed a config that the base could not keep](bench-test-flatters-a-base.md) | fixed |
 | [The bench test took a third off the example's speed, and gave no reason](bench-slows-the-diff-drive-example.md) | fixed |
 | [The brake after a lost command could speed a timeout base up](brake-faster-than-held-speed.md) | fixed |
+| [The console did not name the mend for a CAN interface that is bus-off](can-bus-off-never-ends.md) | fixed |
 | [The example firmware never loaded its timer's prescaler](example-firmware-clock-runs-fast.md) | fixed |
 | [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
 | [Two freezes of 25 ms in writes made a local stop take over 300 ms](two-short-freezes-draw-stop-out.md) | fixed |
@@ -856,6 +862,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Robots stayed with a relay whose path to the servers was slow or lossy](slow-path-to-servers.md) | fixed |
 | [Three old faults of relays and links that no longer show](old-placement-faults.md) | fixed |
 | [With distant servers, a restarted standby took the fleet](returning-relay-takes-fleet.md) | fixed |
+
+## Ros
+
+| note | status |
+| --- | --- |
+| [`leash robot` exited with 0 though its last records were not saved](unsaved-exit-says-success.md) | fixed |
 
 ## Sites
 
