@@ -71,6 +71,8 @@ std::vector<std::string> split_patterns(const std::vector<std::string>& lists) {
     }
     patterns.push_back(list.substr(start));
   }
+  // A list may end in a comma. One of commas alone must not become no list, which means all robots.
+  if (!std::ranges::all_of(patterns, &std::string::empty)) std::erase(patterns, "");
   return patterns;
 }
 

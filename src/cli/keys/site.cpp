@@ -59,7 +59,7 @@ Result<Keyrings> region_around(const fs::path& master) {
 Result<> introduce_to_region(const fs::path& master, std::string_view just_named) {
   const Result<Keyrings> before = region_around(master);
   if (!before) return {};
-  Keyrings region = *before;
+  Keyrings region = with_newest_keys(*before);
   fmt::print("{}", io::introduce_sites(region, just_named));
   for (std::size_t i = 0; i < region.size(); ++i) {
     const auto& [file, keyring] = region[i];

@@ -64,6 +64,20 @@ def test_a_robot_that_brings_a_limits_lift_from_another_site_stands(office):
     robot.drives()
 
 
+def test_a_list_of_robots_may_end_in_a_comma_but_not_be_one(office):
+    assert "fits no robot" in office.run("hold", "--robots", ",", "--why", "a test").stderr
+    assert office.give("hold", "--robots", "a,b,") in office.in_force()
+
+
+def test_a_restored_master_makes_no_other_site_join_again(office):
+    leeds = office.hub.folder / "region/leeds.toml"
+    backup = leeds.read_bytes()
+    office.plan("hull")
+    office.issue("desk")
+    leeds.write_bytes(backup)
+    assert "joins" not in office.issue("desk")
+
+
 def test_a_site_that_returns_holds_its_robots_and_a_new_one_confirms_orders(office):
     inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "york.toml"
     inside.rename(outside)
