@@ -243,6 +243,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Reloading every key at once halved a fleet's speed for a second](all-keys-at-once-slow-fleet.md) | fixed |
 | [Removing a site widened a key that was for that site alone](removing-site-widens-narrowed-key.md) | fixed |
 | [Replacing the secret handed the fleet to the stolen relay](retired-relay-keeps-steering.md) | fixed |
+| [Restoring one site's master keyring held another site's robots](restored-master-holds-another-site.md) | fixed |
 | [Servers that shared a key pushed each other off in silence](two-servers-one-key.md) | fixed |
 | [Status and a watcher disagreed about revoked robots](revoked-two-verdicts.md) | fixed |
 | [Under the packaged service, a robot could not note its key](unit-cannot-note-taken-key.md) | fixed |
@@ -609,6 +610,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lift was said to be refused, but ended the hold](refused-lift-ends-hold.md) | fixed |
 | [A limit or hold was lost just as its publisher was found, or left](restraint-dropped-at-match-or-exit.md) | fixed |
 | [A limit that was sent while the bridge restarted was lost](limit-sent-during-restart-is-lost.md) | fixed |
+| [A list of robots that ended in a comma refused the hold](trailing-comma-refuses-hold.md) | fixed |
 | [A localiser that said it was lost freed a robot from an area's hold](null-pose-frees-area-hold.md) | fixed |
 | [A log that was restored onto a new disk brought back an old pin](restored-log-brings-back-old-pin.md) | fixed |
 | [A log's group could not copy it after an order](group-cannot-copy-log-after-order.md) | fixed |
