@@ -22,6 +22,15 @@ Each row has two histories that give Leash the same input. The second requires w
 | A stolen key acts as its node. | The node itself restarted, or moved to another address. | Status names a doubled key, and `revoke` ends it. |
 | A log folder that Leash did not make stays open to others. | The owner opened it on purpose, for another program. [Closing such folders was tried](bugs/logs-readable-by-all.md), and broke those programs. | Leash closes its own files. |
 
+## What status cannot see
+
+| limit | why |
+| --- | --- |
+| A robot that keeps over 40% of its speed is green. | Sound robots on a short pool keep as little as 46%. [Three other thresholds were tried](green-needs-evidence.md), and gave a sound fleet a false warning for 30 to 100% of the time. |
+| One full cell among many is missed if robots name no cell. | Nothing then tells robots that share a cell from robots that each have a slow link. Those that crawl are still named. |
+| An overloaded relay learns nothing of the air. | Its own queue delays frames as a full cell does. [Two corrections were tried](bugs/shedding-relay-misses-a-jam.md). Status warns of the overload. |
+| With no watcher, a dead relay's robots are not known. | No running node has heard them. Status says that they are not known. |
+
 ## The fault is in the user's part
 
 | limit | why Leash cannot mend it |

@@ -58,6 +58,16 @@ TEST_F(Absence, ARobotThatWasHaltedAsItsRelayWentOutOfSightIsNeitherWellNorSilen
   EXPECT_THAT(status["robots_in_trouble"].dump(), HasSubstr("its relay went out of sight"));
 }
 
+TEST_F(Absence, TheRobotsOfARelayThatDiedBeforeTheFirstLookAreNotKnown) {
+  SilentRelay& dead = *states_.add_silent();
+  dead.set_name("c");
+  ASSERT_EQ(next_verdict(), "warning relay_down");
+  EXPECT_THAT(words_, HasSubstr("not known whether any robot"));
+  dead.set_has_answered(true);
+  ASSERT_EQ(next_verdict(), "warning relay_down");
+  EXPECT_EQ(words_, "1 of 3 relays is down: c.");
+}
+
 TEST_F(Absence, AServerThatNoRobotTriesIsNotKnownToBeSlowStill) {
   first_servers(20, [](ServerState& server) {
     server.set_health(kSlow);

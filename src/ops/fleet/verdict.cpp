@@ -360,9 +360,12 @@ class Judge {
   void judge_relays() {
     Names down, cut_off, isolated, draining, closed, apart, overloaded, unready;
     std::set<std::string_view> never_seen = fleet_.unseen, absent, members;
+    bool died_unwatched = false;
     for (const SilentRelay& relay : fleet_.states.silent()) {
-      if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
       if (relay.has_answered()) never_seen.erase(relay.name());
+      if (fleet_.unseen.contains(relay.name())) continue;
+      down.push_back(relay.name());
+      died_unwatched |= !relay.has_answered();
     }
     const auto settled = [](const Overview::Relay& relay) {
       return relay.state->up_ms() > kSettlingMs && !relay.state->just_woke() && !relay.cut_off;
@@ -394,6 +397,9 @@ class Judge {
           some_of(names));
     };
     tell(down, "relay_down", "down");
+    if (died_unwatched) {
+      findings_.back().words += " It is not known whether any robot was left behind there.";
+    }
     judge_members(unheard_among(std::move(members), fleet_.states));
     if (!fleet_.unseen.empty()) {
       add(Level::kWarning, "relays_unseen",
