@@ -964,6 +964,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Some dropped packets were in no metric](drops-in-no-metric.md) | fixed |
 | [Sound servers were blamed beside nodes of 0.4.0](sound-servers-blamed-beside-old-nodes.md) | fixed |
 | [Speeds were those of the commands](slow-wheels-count-as-full-speed.md) | fixed |
+| [Status left out a dead relay's robots, and did not say so](dead-relays-robots-left-out-in-silence.md) | fixed |
 | [Status misjudged model versions](versions-misjudged.md) | fixed |
 | [Status missed 97% of a model's late calls](late-calls-uncounted.md) | fixed |
 | [Status said things that it had not measured](status-false-words.md) | fixed |
