@@ -8,6 +8,7 @@ Area: keys. Status: fixed.
 
 **Cause.** A site was new if any other keyring omitted it, even a keyring that its own note showed to be an old copy.
 
-**Fix.** Such a copy already took the shared keys that it had missed from the other keyrings. It now takes their list of sites too.
+**Fix.** The note keeps the list of sites, and a keyring takes that list. A first fix took the list from the other keyrings. Another model showed that
+a returning site then vouched for itself, and drove through a hold. So it did before either fix, if the backup still listed that site.
 
-**Test.** `test_a_restored_master_makes_no_other_site_join_again`.
+**Test.** `test_a_restored_master_makes_no_other_site_join_again`, and the one after it.

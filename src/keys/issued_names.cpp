@@ -9,6 +9,17 @@
 #include "config/document.h"
 
 namespace leash::io {
+namespace {
+
+std::uint32_t last_list_of_sites(const IssuedNames& issued) {
+  std::uint32_t last = 0;
+  for (const auto& [name, list] : issued.generations) {
+    if (name.starts_with(kRegionSitePrefix)) last = std::max(last, list);
+  }
+  return last;
+}
+
+}  // namespace
 
 IssuedNames IssuedNames::in(const Keyring& keyring) {
   IssuedNames issued;
@@ -20,6 +31,25 @@ HighWaterMark<IssuedNames> IssuedNames::beside(const std::filesystem::path& keyr
   std::error_code as_given;
   const std::filesystem::path real = std::filesystem::canonical(keyring_file, as_given);
   return HighWaterMark<IssuedNames>((as_given ? keyring_file : real).string() + ".issued");
+}
+
+std::vector<std::string> IssuedNames::sites() const {
+  const std::uint32_t last = last_list_of_sites(*this);
+  std::vector<std::string> sites;
+  for (const auto& [name, list] : generations) {
+    if (name.starts_with(kRegionSitePrefix) && list == last)
+      sites.push_back(name.substr(kRegionSitePrefix.size()));
+  }
+  return sites;
+}
+
+IssuedNames IssuedNames::with_sites(const std::vector<std::string>& sites) const {
+  IssuedNames next = *this;
+  if (std::ranges::is_permutation(sites, this->sites())) return next;
+  const std::uint32_t list = last_list_of_sites(*this) + 1;
+  for (const std::string& site : sites)
+    next.generations[std::string(kRegionSitePrefix) + site] = list;
+  return next;
 }
 
 Result<IssuedNames> IssuedNames::load(const std::filesystem::path& file) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "keys/high_water_mark.h"
 #include "keys/keys.h"
@@ -18,6 +19,11 @@ struct IssuedNames {
 
   static IssuedNames in(const Keyring& keyring);
   static HighWaterMark<IssuedNames> beside(const std::filesystem::path& keyring_file);
+
+  // The region's sites, as the keyring last listed them. Each is an entry, as in a keyring, and its
+  // generation numbers the last list that had it.
+  [[nodiscard]] std::vector<std::string> sites() const;
+  [[nodiscard]] IssuedNames with_sites(const std::vector<std::string>& sites) const;
 
   static Result<IssuedNames> load(const std::filesystem::path& file);
   [[nodiscard]] std::string text() const;

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
-#include <optional>
 
 #include "base/try.h"
 #include "host/signals_blocked.h"
@@ -43,9 +42,18 @@ void note_names(const fs::path& master, const io::Keyring& keyring) {
   if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
 }
 
+void note_sites(const fs::path& master, const io::Keyring& keyring) {
+  const auto note = io::IssuedNames::beside(master);
+  const Result<> noted = note.read().and_then(
+      [&](const io::IssuedNames& old) { return note.raise(old.with_sites(keyring.region)); });
+  if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
+}
+
 Result<> store(const fs::path& master, const io::Keyring& keyring) {
   const host::SignalsBlocked blocked;  // Or Ctrl-C would leave a draft that holds the secrets.
-  return io::write_keyring(master, keyring);
+  TRY(io::write_keyring(master, keyring));
+  note_sites(master, keyring);
+  return {};
 }
 
 Result<> lock(const fs::path& keyring) {
@@ -92,26 +100,12 @@ std::uint32_t newest_generation(const Keyrings& keyrings, const std::string& nam
   return newest;
 }
 
-// The sites, as the keyrings that have this shared key list them. One may have left since.
-static std::vector<std::string> region_of(const Keyrings& keyrings, const std::string& name,
-                                          std::uint32_t generation) {
-  std::optional<std::vector<std::string>> sites;
-  for (const auto& [file, keyring] : keyrings) {
-    const auto node = keyring.nodes.find(name);
-    if (node == keyring.nodes.end() || node->second.issued != generation) continue;
-    const std::vector<std::string>& listed = keyring.region;
-    if (!sites) sites = listed;
-    std::erase_if(*sites, [&](const auto& site) { return std::ranges::count(listed, site) == 0; });
-  }
-  return sites.value_or(std::vector<std::string>());
-}
-
 Keyrings with_newest_keys(const Keyrings& stored) {
   Keyrings keyrings = stored;
   for (auto& [file, keyring] : keyrings) {
     const Result<io::IssuedNames> issued = issued_names(file, keyring);
     if (!issued) continue;
-    std::uint32_t last_missed = 0;
+    if (auto sites = issued->sites(); !sites.empty()) keyring.region = std::move(sites);
     for (const auto& [name, generation] : issued->generations) {
       const io::Keyring::Node* newest = newest_entry(stored, name);
       auto own = keyring.nodes.find(name);
@@ -122,8 +116,6 @@ Keyrings with_newest_keys(const Keyrings& stored) {
         own->second.role = newest->role;
         own->second.weight = newest->weight;
         own->second.sharing = newest->sharing;
-        if (generation > last_missed) keyring.region = region_of(stored, name, generation);
-        last_missed = std::max(last_missed, generation);
       }
       if (own != keyring.nodes.end()) own->second.issued = generation;
     }

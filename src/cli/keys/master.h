@@ -29,6 +29,7 @@ Result<io::IssuedNames> issued_names(const fs::path& master, const io::Keyring& 
 Result<> forget_names(const fs::path& master);
 // A failure only warns, so that nothing stands in the way of a revocation.
 void note_names(const fs::path& master, const io::Keyring& keyring);
+void note_sites(const fs::path& master, const io::Keyring& keyring);
 
 Result<> store(const fs::path& master, const io::Keyring& keyring);
 // Two commands at once would lose one's change, which may be a revocation. The keyring is replaced
@@ -45,7 +46,7 @@ std::uint32_t left_out_of(const io::Keyring& keyring, const std::string& name);
 // Of a shared node. That key may be only for sites whose keyrings are not among these.
 std::uint32_t newest_generation(const Keyrings& keyrings, const std::string& name);
 // A restored keyring may lack a node's newest key. Its note has the generation, and for a shared
-// node the other keyrings have the rest.
+// node the other keyrings have the rest. The note also has the region's sites.
 Keyrings with_newest_keys(const Keyrings& stored);
 
 }  // namespace leash::cli::keys

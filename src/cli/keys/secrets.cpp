@@ -15,6 +15,7 @@ Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& k
   const io::IssuedNames issued = TRY(issued_names(arguments.keyring, keyring));
   for (const auto& [name, generation] : issued.generations) {
     if (keyring.nodes.contains(name) || io::is_retired_secret(name)) continue;
+    if (name.starts_with(io::kRegionSitePrefix)) continue;
     return fail(
         "{} was issued a key that this older copy of the keyring lacks, and would be locked out; "
         "issue it one, or add --force",
@@ -95,6 +96,7 @@ Result<> retire(const Arguments& arguments, io::Keyring keyring) {
   // Nodes that the keyring lacked are locked out now.
   TRY(forget_names(arguments.keyring));
   note_names(arguments.keyring, keyring);
+  note_sites(arguments.keyring, keyring);
   return {};
 }
 

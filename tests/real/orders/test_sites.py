@@ -75,7 +75,19 @@ def test_a_restored_master_makes_no_other_site_join_again(office):
     office.plan("hull")
     office.issue("desk")
     leeds.write_bytes(backup)
+    office.keys("issue", "region/leeds.toml", "spare", "--role", "robot")
     assert "joins" not in office.issue("desk")
+
+
+def test_a_restored_master_still_knows_that_a_site_had_left(office):
+    leeds = office.hub.folder / "region/leeds.toml"
+    inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "york.toml"
+    backup = leeds.read_bytes()
+    inside.rename(outside)
+    office.issue("desk")
+    leeds.write_bytes(backup)
+    outside.rename(inside)
+    assert "york joins the region" in office.issue("desk")
 
 
 def test_a_site_that_returns_holds_its_robots_and_a_new_one_confirms_orders(office):
