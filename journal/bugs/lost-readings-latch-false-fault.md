@@ -1,6 +1,6 @@
-# Coarse odometry that lost readings latched a false fault
+# Coarse odometry that loses readings latches a false fault
 
-Area: bases. Status: fixed, but for a wrap that a driver averages.
+Area: bases. Status: open.
 
 **Found by** a model testing motor bases.
 
@@ -8,9 +8,9 @@ Area: bases. Status: fixed, but for a wrap that a driver averages.
 
 **Cause.** A high reading also stood for the lost one before it, which would have cancelled it.
 
-**Fix.** After a gap of twice the one before, a reading's excess counts for its own half. At 10 Hz such a gap also ends a steady growth. A limiter of 1 m/s² behind such odometry is found as often as before:
-in 21 of 25 stops from 0.52 m/s, and in all from 0.56.
+**Tried.** [After a gap of twice the one before, a reading counted half](../paths/lost-reading-counts-half.patch). That ended the false faults. But a model testing it gave readings 40 and 20 ms apart in turn,
+with none lost: a base that ran 50% too fast never halted, and a sound one did. It was undone. A reading does not say for how long it was measured, so a long gap may be a loss or a long count.
 
-**Left.** A mean of five readings turns a wrap into 2 m/s for 0.1 s. Wheels that really lunge so give the same readings, so no rule can pass one and latch on the other: `suites/averaged-wrap-latches-fault`.
+**A wrap.** A mean of five readings turns a wrap into 2 m/s for 0.1 s. Wheels that really lunge so give the same readings, so no rule can pass one and latch on the other: `suites/averaged-wrap-latches-fault`.
 
-**Test.** `FollowingCheck.CoarseCountsThatLoseOneReadingInFiveAreNoFault` and `ALimiterIsFoundThoughOneReadingInFiveIsLost`.
+**Test.** `FollowingCheck.CoarseCountsInUnevenReadingsAreSummedTruly` guards against the failed mend. The script is `suites/lost-readings-latch-false-fault`.

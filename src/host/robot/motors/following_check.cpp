@@ -48,10 +48,7 @@ double FollowingCheck::Step::slack(Duration lag) const {
 }
 
 bool FollowingCheck::Excess::add(const Step& step, Duration lag) {
-  // The reading that was lost may be the low one that cancels a burst of coarse counts.
-  const double over = step.distance_over() / (step.follows_loss ? 2 : 1);
-  if (step.follows_loss && step.seconds > to_seconds(kLongestBurst - kTickPeriod))
-    growing_since = kNever;
+  const double over = step.distance_over();
   if (sum == 0) since = step.at;
   sum = std::max(sum + over, 0.0);
   growing_since = over > 0 ? std::min(growing_since, step.at) : kNever;
@@ -96,7 +93,7 @@ void FollowingCheck::on_odometry(Instant arrived, Instant stamp, double linear_m
   }
   const std::array speeds{linear_m_s, angular_rad_s};
   const Steps steps = steps_of(measured, speeds, told);
-  last_gap_ = measured - std::exchange(measured_at_, measured).value_or(measured);
+  measured_at_ = measured;
   if (is_lone_leap(steps)) return;
   const Step& ahead = steps.front();
   const bool moves = ahead.low != 0 || ahead.high != 0 || std::abs(ahead.speed) > ahead.noise;
@@ -125,8 +122,7 @@ FollowingCheck::Steps FollowingCheck::steps_of(Instant measured, StopTimer::Spee
                   .speed = speeds[way / 2] * (way % 2 == 0 ? 1 : -1),
                   .low = std::min(one_end, other_end),
                   .high = std::max(one_end, other_end),
-                  .noise = tolerance_.noise.*axis * 1e-6,
-                  .follows_loss = std::chrono::abs(passed - 2 * last_gap_) < last_gap_ / 2};
+                  .noise = tolerance_.noise.*axis * 1e-6};
   }
   return steps;
 }

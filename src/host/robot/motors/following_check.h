@@ -67,7 +67,6 @@ class FollowingCheck {
     double low = 0;
     double high = 0;
     double noise = 0;
-    bool follows_loss = false;  // It came twice as long after the last as that did.
 
     [[nodiscard]] double most() const;
     [[nodiscard]] double distance_over() const;
@@ -112,7 +111,6 @@ class FollowingCheck {
   std::array<Shortfall, 4> shortfall_{};
   std::array<Rebound, 4> rebounds_{};
   std::optional<Instant> measured_at_;
-  Duration last_gap_{};
   Span last_told_;                            // That the last reading was judged by.
   Span before_gap_;                           // The same, before the last gap in the readings,
   Instant gap_shows_until_ = Instant::min();  // and until when they may still show it.
