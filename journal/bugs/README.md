@@ -8,12 +8,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A short stall costs a tick when a plan starts soon after a freeze](stall-after-a-late-start-costs-a-tick.md) | open |
+| [Coarse odometry that loses readings latches a false fault](lost-readings-latch-false-fault.md) | open |
 | [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
 | [A base that acted 0.7 s late lunged every few seconds, and no fault was latched](late-base-never-latches.md) | fixed |
 | [A base that only knows a timeout applies a stale command](known-c30-late-write.md) | fixed on a keeper, and an assumption for a base that reads no time |
 | [A base that ran late and backward passed for bouncing](late-backward-base-never-latches.md) | fixed |
-| [A blocked robot that was parked and pulled free latched a fault](parked-robot-pulled-free-latches-fault.md) | fixed |
+| [A blocked robot that was parked and pulled free latched a fault](parked-robot-pulled-free-latches-fault.md) | fixed for the first pull |
 | [A board that restarted at once lost its first tick on a keeper](quick-restart-loses-first-tick.md) | fixed |
 | [A command that a timeout base never got could lead to a jerk](void-command-taken-for-sent.md) | fixed |
 | [A command's wait in a descriptor's queue was not counted](descriptor-base-hides-wait.md) | fixed on a keeper, and an assumption for a base that reads no time |
@@ -51,7 +52,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a replug, a forked child kept the keeper's port](replugged-keeper-stays-locked-by-child.md) | fixed |
 | [After an outage on UDP, wheels that had stopped were told 1 m/s in one step](lost-datagrams-jerk-the-wheels.md) | fixed for long outages, and open for short ones |
 | [Another program's baud rate halted the robot for good](probed-port-halts-keeper-for-good.md) | fixed |
-| [Coarse odometry that lost readings latched a false fault](lost-readings-latch-false-fault.md) | fixed, but for a wrap that a driver averages |
 | [Commands that left the queue after `accept_by` were confirmed](slow-reader-discard-confirmed.md) | fixed |
 | [Each lost command of a brake cost the stop a tick](lost-brakes-draw-stop-out.md) | fixed |
 | [In Python, odometry that was stamped ahead never showed rest](future-odometry-never-rests.md) | fixed |
