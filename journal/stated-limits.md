@@ -50,3 +50,16 @@ No promise covers these, and [the manual](../docs/security.md) tells the operato
 ## Never tried
 
 No physical robot, keeper, CAN device, Wi-Fi card or commercial fleet manager was at hand. That is a lack of evidence, and the README says so.
+
+## The check
+
+Checked by a model that did not write it. The rows hold, but for these:
+
+- **The last ticks.** Only one sync of doubt is forced. The 500 ms before a start is logged are a choice against wear. An early brake follows from a durable
+  schedule, but is not itself durable before it is sent.
+- **A stolen key.** The row does not cover a robot's key that poses as its relay or draws a share from each, a server's key that plans for any robot, or an archive that holds
+  every site's secret. Those could be mended, with new features.
+- **Forward secrecy** need not cost the hardware's AES. OpenSSL has `DHE-PSK-AES128-GCM-SHA256`, whose cost is a slower handshake.
+- **The 40%** rests on the 46%. Of the three other thresholds only one was higher, and all three also capped a tick's worth.
+- **The air.** Neither row is a proof. Robots that share a cell get quicker when others in it are slowed, and the kernel's `SO_TIMESTAMP` would tell a relay's own queue from the air.
+  Neither was tried.

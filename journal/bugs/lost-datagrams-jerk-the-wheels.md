@@ -17,3 +17,5 @@ a `Twist`.
 returns before the commands reach zero still brings a step of about 0.3 m/s with odometry at 50 Hz, and 0.7 at 10 Hz.
 Only a controller that confirms commands or limits its own rise, as a keeper does, can close that. Until odometry is overdue, the sender has seen
 just what it sees on a sound link, so it must send what it would send there. The script `bases/link-returns-in-mid-brake` shows 0.24 m/s.
+
+Checked by a model that did not write it. The proof holds: some step is forced, for as long as a reading may be late on a sound link.

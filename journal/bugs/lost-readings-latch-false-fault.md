@@ -14,3 +14,6 @@ with none lost: a base that ran 50% too fast never halted, and a sound one did. 
 **A wrap.** A mean of five readings turns a wrap into 2 m/s for 0.1 s. Wheels that really lunge so give the same readings, so no rule can pass one and latch on the other: `suites/averaged-wrap-latches-fault`.
 
 **Test.** `FollowingCheck.CoarseCountsInUnevenReadingsAreSummedTruly` guards against the failed mend. The script is `suites/lost-readings-latch-false-fault`.
+
+Checked by a model that did not write it. The wrap has no proof. Leash already passes the same distance in one reading, which at 10 Hz is that lunge, and no wheels gain 2.5 m/s
+in 20 ms. The latch is a choice that fails safe.

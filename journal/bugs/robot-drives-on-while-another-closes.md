@@ -14,3 +14,5 @@ Until it closes the second robot, its calls are those of a program that retires 
 Likewise, Leash cannot know of a `set_local_stop` that a busy interpreter has yet to call: see the script `library/busy-interpreter-delays-stop`.
 
 **Test.** `tests/real/log/test_archive.py`.
+
+Checked by a model that did not write it. Both proofs hold.

@@ -18,3 +18,5 @@ rate, which also broke P4. The lab's base has the new limiter by default. The au
 The controller itself was not run.
 
 **Cost.** A step in the upgrade. Simulated wheels that ramp drive 1.5% less far, and 2.8% on a slow board: 40 robots, 20 servers, 60 s, seeds 811 to 813.
+
+Checked by a model that did not write it. The proof holds. The limiter is stated, not measured, so a wrong `base_limiter = true` still lets the wheels jump.
