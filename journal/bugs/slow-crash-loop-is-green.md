@@ -9,5 +9,6 @@ Area: status. Status: fixed.
 **Cause.** Only three restarts in 30 s counted.
 
 **Fix.** Three boots in an hour that end with no orderly sign-off count too, until a boot drives a metre or outlasts the two before it.
+At first status looked for sign-offs in its samples, and another model showed that a prompt restart hid them. Now the relay tells when the last one was.
 
 **Test.** `OneVerdict.ARobotThatCrashesEveryFewMinutesIsInTroubleUntilABootOutlastsThose`.

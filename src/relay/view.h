@@ -41,7 +41,8 @@ struct RobotView {
   wire::Motion motion = wire::PARKED;
   bool in_turn = false;
   Duration waited{};
-  Instant heard;  // Its last heartbeat, on the relay's clock.
+  Instant heard;                      // Its last heartbeat, on the relay's clock.
+  std::optional<Instant> clean_exit;  // As in Fleet.
   // Null until one has come. It is shared, because copying each would hold the relay up.
   std::shared_ptr<const wire::Telemetry> telemetry;
   std::string model_version;  // The one that it is pinned to, if any.

@@ -168,9 +168,7 @@ TEST_F(OneVerdict, ARobotThatCrashesEveryFewMinutesIsInTroubleUntilABootOutlasts
 TEST_F(OneVerdict, AParkedRobotThatIsRestartedOnPurposeEveryFewMinutesIsWell) {
   park_all();
   for (std::uint64_t boot = 2; boot < 8; ++boot) {
-    robot(0).mutable_sign_off();
-    next();
-    robot(0).clear_sign_off();
+    robot(0).set_clean_exit_ms(200);
     robot(0).set_boot(boot);
     robot(0).clear_telemetry();
     EXPECT_EQ(next_verdict(), "well none") << boot;

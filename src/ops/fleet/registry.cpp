@@ -75,8 +75,9 @@ bool keeps_restarting(Instant now, const Registry::Robot& robot) {
   if (runs.size() < kRunsRemembered || robot.state.telemetry().driven_mm() >= 1000) return false;
   if (now - runs[1].first_heard < kRestartsWithin) return true;
   const Duration two_boots = runs.back().first_heard - runs[1].first_heard;
-  return two_boots < kMissedFor && now - runs.back().first_heard < two_boots &&
-         std::ranges::none_of(runs, &Registry::Run::ended_well);
+  const bool all_crashed = !robot.state.has_clean_exit_ms() ||
+                           now - robot.state.clean_exit_ms() * 1ms < runs.front().first_heard;
+  return all_crashed && two_boots < kMissedFor && now - runs.back().first_heard < two_boots;
 }
 
 // Such a robot is not taken to be well just because its relay has gone out of sight.
@@ -252,7 +253,6 @@ bool Registry::shows_doubling(Robot& robot, const std::string& relay,
   run->relay = relay;
   run->listed = now_;
   run->is_heard = is_heard(state);
-  run->ended_well |= state.has_sign_off() && state.sign_off().unfinished() == 0;
   return doubled;
 }
 

@@ -42,8 +42,7 @@ class Registry {
     Instant ran_at = Instant::min();  // When that earlier one was heard.
     std::string relay;
     Instant listed = Instant::min();
-    bool is_heard = false;    // Or was, when it was listed.
-    bool ended_well = false;  // It signed off, and left no task unfinished.
+    bool is_heard = false;  // Or was, when it was listed.
   };
   struct Robot : Entry<RobotState> {
     Instant reported;       // When its telemetry last changed.

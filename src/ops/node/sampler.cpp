@@ -36,6 +36,7 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_air_lacking(static_cast<float>(view.air_lacking));
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);
+  if (view.clean_exit) robot.set_clean_exit_ms((now - *view.clean_exit) / 1ms);
   robot.set_weight(static_cast<float>(view.weight));
   if (view.speed_limit_m_s) robot.set_speed_limit_m_s(static_cast<float>(*view.speed_limit_m_s));
   Delays& delays = *robot.mutable_delays();
