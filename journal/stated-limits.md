@@ -15,7 +15,7 @@ Each row has two histories that give Leash the same input. The second requires w
 | With `cannot_name = ["version"]`, reloaded weights are logged under the old version. | Nothing was reloaded, and a sampling model gave that plan. | The same, and the log says that the operator vouched. [More](bugs/metadata-version-stale.md) |
 | With `camera = "rendered"` or pretend hardware, a robot drives on a stuck picture. | A robot stands, or faces a bare wall, in a scene with no noise. Its pictures are equal, and it must set off. | The check is on unless the config says otherwise. |
 | A driver stamps a frame later than its stated lag, so the frame is older than P1 counts. | The scene was the same a moment later, and the stamp is true. Every still scene is such a case, and each start from rest may be in one. | It takes a stated lag off each stamp. |
-| After a power cut, the log gives candidates for the last ticks. | Take a stop at tick n. The brake may not wait for a disk (P3), so the power can fail before any byte tells of the stop. The disk is then as if there had been none. | Every command of both histories was durable before it was sent, with its frame, version and epoch. The reader lists both. |
+| After a power cut, the log gives candidates for the last ticks. | Take a stop at tick n. The brake may not wait for a disk (P3), so the power can fail before any byte tells of the stop. The disk is then as if there had been none. | Every command of both histories follows from a schedule that was durable first. The reader lists both. Only one sync of doubt is forced: the 500 ms before a start is logged are a choice against wear. |
 | A crash loses the last holds, causes, refusals and track. | Nothing happened. These too take effect without waiting for a disk. | Each window is stated. That they exist is forced. Their lengths, from 0.1 s to a minute, are a choice against [a card's wear](bugs/card-wear-understated.md). None of these records is confirmed to anybody before its sync. |
 | A worn card loses confirmed writes. | A power cut came before those writes. The files are the same. | The archive has a copy. P5 needs one block for each plan, or 3.4 GB a day at ten plans a second, so wear can at most be halved. |
 | Whoever can write a log's folder can forge it. | The robot wrote those bytes. A signing key would be on the same disk. | Folders are closed to other users, and the archive has its own copy. |
@@ -26,9 +26,7 @@ Each row has two histories that give Leash the same input. The second requires w
 
 | limit | why |
 | --- | --- |
-| A robot that keeps over 40% of its speed is green. | Sound robots on a short pool keep as little as 46%. [Three other thresholds were tried](green-needs-evidence.md), and gave a sound fleet a false warning for 30 to 100% of the time. |
-| One full cell among many is missed if robots name no cell. | Nothing then tells robots that share a cell from robots that each have a slow link. Those that crawl are still named. |
-| An overloaded relay learns nothing of the air. | Its own queue delays frames as a full cell does. [Two corrections were tried](bugs/shedding-relay-misses-a-jam.md). Status warns of the overload. |
+| A robot that keeps over 40% of its speed is green. | Sound robots on a short pool keep as little as 46%. [A higher threshold](green-needs-evidence.md) would name them too. |
 | With no watcher, a dead relay's robots are not known. | No running node has heard them. Status says that they are not known. |
 
 ## The fault is in the user's part
@@ -43,8 +41,9 @@ Each row has two histories that give Leash the same input. The second requires w
 No promise covers these, and [the manual](../docs/security.md) tells the operator to keep such links on a trusted network.
 
 - Logins for pages, metrics and `leash.serve`, and authentication of a keeper's UDP frames. ROS, MQTT and GR00T have their own owners' protocols.
+- Less power for a stolen key. A robot's can pose as its relay, and draw a share from each. A server's can plan for any robot. An archive holds every site's secret.
 - Rights for each operator, so that one cannot lift another's order.
-- Forward secrecy on links to relays. [It costs the hardware's AES](transport.md), and nodes of 0.4.0 would have to agree on a second cipher.
+- Forward secrecy on links to relays. It costs a slower handshake, and nodes of 0.4.0 would have to agree on a second cipher.
 - Saving tasks through a crash. A robot that restarts is parked, which is safe.
 
 ## Never tried
@@ -53,13 +52,6 @@ No physical robot, keeper, CAN device, Wi-Fi card or commercial fleet manager wa
 
 ## The check
 
-Checked by a model that did not write it. The rows hold, but for these:
-
-- **The last ticks.** Only one sync of doubt is forced. The 500 ms before a start is logged are a choice against wear. An early brake follows from a durable
-  schedule, but is not itself durable before it is sent.
-- **A stolen key.** The row does not cover a robot's key that poses as its relay or draws a share from each, a server's key that plans for any robot, or an archive that holds
-  every site's secret. Those could be mended, with new features.
-- **Forward secrecy** need not cost the hardware's AES. OpenSSL has `DHE-PSK-AES128-GCM-SHA256`, whose cost is a slower handshake.
-- **The 40%** rests on the 46%. Of the three other thresholds only one was higher, and all three also capped a tick's worth.
-- **The air.** Neither row is a proof. Robots that share a cell get quicker when others in it are slowed, and the kernel's `SO_TIMESTAMP` would tell a relay's own queue from the air.
-  Neither was tried.
+Checked by a model that did not write it. It corrected four reasons, which stand above as it gave them. It also refuted two proofs that status cannot
+see a full radio cell. Robots that share a cell get quicker when others in it are slowed, and the kernel's `SO_TIMESTAMP` would tell a relay's own queue from the air.
+Neither was tried, so that bug stays open.

@@ -679,13 +679,14 @@ TEST_F(Cluster, FarewellsAreDialledAgainAfterAnOutage) {
 
 TEST_F(Cluster, ARelayTellsOfACleanExitThatNoSampleSaw) {
   start(1, 4, 1500ms);
+  const Instant exited = board_.now();
   robots_[0].logic().shut_down(board_.now(), {});
   ASSERT_TRUE(board_.run_until([&] { return robots_[0].logic().done(); }, 4s));
   robots_[0].port.unplug();
   robots_.emplace_back(board_, "r0", guard::Limits{}, std::vector<std::string>{"a"});
   status_after(3s);
   const RobotState& robot = steering().sampler.states().relays(0).robots().at(0);
-  EXPECT_NEAR(robot.clean_exit_ms(), 3000, 200);
+  EXPECT_NEAR(robot.clean_exit_ms(), (board_.now() - exited) / 1ms, 200);
 }
 
 TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {
