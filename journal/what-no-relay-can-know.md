@@ -8,16 +8,24 @@ no rule can get both right. Each has a script in tests/known-bugs.
 | script | the wrong behaviour | the history that requires it | what was weighed |
 | --- | --- | --- | --- |
 | restore-from-before-first-operator-steers | A restored relay steers alone, through a hold that only a dead relay has. | The site never had an operator, and one relay did not survive a power cut. | `catch_up = "relays"` always waits. As the default, it would stand every such site. |
-| restore-from-before-third-relay-steers | All relays that a backup knows are restored, and steer while a later one is down. So does one relay from before the second. | No relay ever joined, and the site restarts. | A wait for strangers only moves the race. Robots' and servers' lists of relays may be as old, or name a relay that never ran. One relay that was not restored does tell the others of the third. |
+| relay-that-nobody-lists-is-missed | All relays that a backup knows are restored, and steer while a later one is down. No server lists that one. | No relay ever joined, and the site restarts. | A wait for strangers only moves the race. If only some servers list it, that is also how a site looks before a new relay first starts. |
 | restored-lone-relay-takes-revoked-keys | The relay steers a revoked robot beside a new server. | Nothing was revoked, and the pool was replaced. | No running node has the revocation. |
-| the same | With no server, the relay takes a revoked operator's hold or limit. | A rightful operator holds the fleet while the pool is off. | Lifting the order once a server calls its key withdrawn. But a rightful hold whose giver was revoked later looks the same after a restore, and only a lift may end that. |
-| cut-off-site-needs-a-watcher | A site that missed a hold drives on, if no watcher has a key. | No hold was given. | Sites have no path to each other, and shared servers need not reach both. The command fails, and status shows a fault. |
+| the same | Until it hears a server, the relay obeys a revoked operator's hold or limit. | A rightful operator holds the fleet while the pool is off. | The relay lifts the order once a server shows that the key was withdrawn first. |
+| cut-off-site-needs-a-watcher | A site that missed a hold drives on, if it shares no server and no watcher has a key. | No hold was given. | No running node reaches both sites. The command fails, and status shows a fault. |
+| old-site-keys-hold-reaches-region | A narrow key of b9fe3438, which the relay's keyring lacks, holds the region. | The key was for all sites, before the second joined. | Keeping the hold at one site would let robots drive through a region's hold. |
+| keyrings-outer-address-fails-orders | A lone relay waits for its own outer address, by which nobody has come. | The address is a first relay's, which is down, and this relay is being added. | Steering was tried, and went through that relay's holds. |
 | unannounced-site-misses-hold | A hold for all exits with 0, and misses a site that neither the key nor any relay that it reaches has heard of. | No site has joined. | The new site holds its robots until a watcher with a newer key, or a person, frees it. |
 
-Checked by a model that did not write it. The first, third and last rows hold. The others hold only in part, and leave these to try:
+A model that did not write them checked the rows on the first operator, the revoked robot and the unannounced site.
 
-- **A later relay.** In the script, the robot and the server list all three relays. Nodes could tell a relay their lists, and the relay could wait for an
-  unknown entry until that is retired, as it does for its own. No fix exists only where every list is as old as the backup.
-- **A revoked operator.** The relay must take the order, but may not have to keep it. If only this relay can have told the server of the revocation, and did not
-  in this boot, then an order first given in this boot came after the revocation.
-- **A cut-off site.** No fix exists while no running node reaches both sites. A shared server that does reach both could carry the order.
+The manual states these limits too, which have no script:
+
+| the limit | the history that has the same bits |
+| --- | --- |
+| A robot or server that is restored whole takes its old key, and a stolen relay steers it. | The node was off while its key was replaced, or nothing was replaced. Either way it must start, and the thief holds all that a rightful relay then held. |
+| After the master is restored, `retire` locks out a newer node that is off, and that no running relay has heard. | No such node was issued. |
+| With no `.issued` note, `revoke` misses a site's own key that has since become a shared one. | Another site has since issued its own node of that name, which must go on working. |
+| A restored master whose clock is behind revokes too few generations. | It is that time, and no later key exists. Revoking every generation would end the name for good. |
+| A relay waits for its peers if a server shows it another cluster's orders. | They are this site's, under a secret that is gone. |
+| A robot that moves to another cluster keeps its orders. | Its own site's relays were wiped, and given a new keyring. |
+| A relay whose file of orders is damaged does not start. | The file had the only copy of a hold, or the only trace of another relay. A person moves the file away, which makes it a wipe. |

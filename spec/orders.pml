@@ -9,7 +9,9 @@
  * as an echo lasts.
  *
  * An echo that a relay counts may end at any step. The relay that gave it knows when it is over.
- * The members are fixed: tests/relay/quorum_test.cpp has those that join and are retired.
+ * The members are fixed: tests/relay/quorum_test.cpp has those that join and are retired. But relays
+ * 0 and 1 may be restored from before relay 2 joined. A server that lists all three reaches each of
+ * them at once.
  *
  * tools/checks/spin verifies this, and that each switch below breaks an assertion.
  *   WITNESS         a robot does drive under a confirmed limit, after a disk was lost
@@ -21,6 +23,7 @@
  *   NO_LAPSE        a relay that hears nobody stays sure
  *   NO_SURE_PEER    a peer that was once sure vouches for a relay that has restarted
  *   NO_UNBROKEN     a relay that was once sure becomes so again beside one that has restarted
+ *   NO_LISTS        a relay steers by a server that lists a relay which it has forgotten
  *   NO_WITHHOLDING  a relay leaves a hold to the robot
  *   NO_RECEIPT      a relay plans for a robot that has not confirmed its orders
  */
@@ -29,10 +32,10 @@
 #define GIVEN 1
 #define LIFTED 2
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define PEERS(r) (((1 << RELAYS) - 1) & ~(1 << (r)))
+#define PEERS(r) (((1 << (RELAYS - forgot[r])) - 1) & ~(1 << (r)))
 #define COUNTS(r, p) (echoes[r] & (1 << (p)))
 
-bool sure[RELAYS], was_sure[RELAYS];
+bool sure[RELAYS], was_sure[RELAYS], forgot[RELAYS];
 byte book[RELAYS], disk[RELAYS], echoes[RELAYS];
 
 /* No node can see these. */
@@ -46,6 +49,11 @@ bool lost;       /* Relay 0 has lost its disk. */
 #define STEERS(r) (sure[r] || book[r] == EMPTY)
 #else
 #define STEERS(r) sure[r]
+#endif
+#ifdef NO_LISTS
+#define MISSES_ONE(r) false
+#else
+#define MISSES_ONE(r) forgot[r]
 #endif
 #if defined(NO_SURE_PEER)
 #define UNBROKEN(r, p) was_sure[p]
@@ -66,8 +74,9 @@ inline take(own, other) {
 
 inline count_echo(r, p) {
   take(book[r], book[p]);
+  forgot[r] = forgot[r] && forgot[p];
   echoes[r] = echoes[r] | (1 << p);
-  sure[r] = sure[r] || sure[p] || echoes[r] == PEERS(r) || UNBROKEN(r, p);
+  sure[r] = !MISSES_ONE(r) && (sure[r] || sure[p] || echoes[r] == PEERS(r) || UNBROKEN(r, p));
   was_sure[r] = was_sure[r] || sure[r]
 }
 
@@ -150,6 +159,8 @@ end:
   EACH_STEP_OF(0, 1, 2)
   EACH_STEP_OF(1, 2, 0)
   EACH_STEP_OF(2, 0, 1)
+  :: d_step { restart(0); forgot[0] = true }
+  :: d_step { restart(1); forgot[1] = true }
 #ifdef NO_SEAL
   :: d_step { take(book[0], LIFTED) }
 #endif

@@ -8,10 +8,10 @@ each ran as a cluster of one.
 **Cause.** A relay's directory first lists only itself, so it took every address of that name for its own. Other nodes
 kept such guesses too, after a second relay had come to share the name.
 
-**Fix.** A directory names an address only if nothing suggests that the host is shared. A relay whose own `address` is
-among its `relays`, and has several addresses, dials them all. Guesses are dropped once the host proves shared.
+**Fix.** A directory names an address only if nothing suggests that the host is shared. A relay whose own `address`
+has several addresses dials them all. Guesses are dropped once the host proves shared.
 
-**Test.** `RosterWorld.RelaysThatGiveOneNameAsTheirAddressFindEachOther`,
+**Test.** `RosterWorld.RelaysThatGiveOneNameAsTheirAddressFindEachOther`, `RelaysThatShareTheirAddressNeedNoSeeds`,
 `RosterWorld.ANameThatASecondRelayComesToShareLeadsToBoth`.
 
 **Cost.** Such a relay shakes hands with itself once at each of its own addresses.

@@ -10,6 +10,6 @@ Area: orders. Status: fixed.
 
 **Fix.** A number's upper half names its series, which is drawn anew when there is no second copy. Copies of two series
 with different texts cannot be read, so the robot stands until its next pin. Taking the second copy would be wrong when
-that is the restored one. A second copy that goes back to a backup keeps its series, which is a known issue.
+that is the restored one. A second copy that goes back to a backup keeps its series: see [the next fix](later-backup-undoes-new-pin.md).
 
 **Test.** `RestraintsTest.APinFromAReplacedDiskNeverPassesForTheLater`.

@@ -8,8 +8,8 @@ Area: status. Status: fixed.
 
 **Cause.** The client raced a name's addresses, and closed the others at the first reply.
 
-**Fix.** Every reply is kept, and the poller merges them by process. Two things remain. A robot's timeline comes from
-only one relay of such a name. And relays that all give the shared name as their own `address` do not dial each other.
+**Fix.** Every reply is kept, and the poller merges them by process. A robot's timeline still comes from
+only one relay of such a name.
 
 **Test.** `Http.EveryAddressOfANameIsHeard`.
 

@@ -12,6 +12,7 @@
 #include "control_room/selection.h"
 #include "io/net/secure_network.h"
 #include "keys/key_files.h"
+#include "keys/warrants.h"
 
 namespace leash::control_room {
 namespace {
@@ -35,6 +36,7 @@ class Call {
 
   Round run(Errand errand) {
     errand.patience = is_interrupted_() ? 0s : from_seconds(manner_.timeout_s);
+    errand.warrant = std::bind_front(io::add_warrants, key_);
     messenger_.begin(loop_.clock().now(), std::move(errand));
     network_.reschedule();
     stop_once_done();
@@ -104,7 +106,8 @@ class Call {
   }
 
   [[nodiscard]] bool is_for_region(const std::string& site) const {
-    return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
+    return site.empty() && !key_.passes.empty() && !key_.only_these_sites &&
+           !messenger_.is_key_narrow();
   }
 
  private:
@@ -155,7 +158,9 @@ Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) cons
   *order.mutable_robots() = TRY(select(robots, seeds_));
   order.set_regional(is_for_region(order.robots().site()));
   *order.mutable_given() = sign();
-  TRY(orders::check(order));
+  wire::Order at_its_largest = order;
+  if (order.regional()) io::add_warrants(key_, at_its_largest);
+  TRY(orders::check(at_its_largest));
   return order;
 }
 

@@ -331,8 +331,8 @@ Reply reply_to_list(const Round& reading) {
     reply.text += words_of(entry.order()) + '\n';
     if (entry.order().has_given()) reply.text += words_of("given", entry.order().given());
     if (entry.has_lifted()) {
-      json["lifted"] = json_of(entry.lifted());
-      reply.text += words_of("lifted", entry.lifted());
+      json[sites.empty() ? "lifted" : "lifted_in_part"] = json_of(entry.lifted());
+      reply.text += words_of(sites.empty() ? "lifted" : "lifted ONLY IN PART", entry.lifted());
     }
     if (sites.empty() || sites.front().empty()) continue;
     json["in_force_at"] = sites;

@@ -1,6 +1,7 @@
 #include "orders/carrier.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "wire/network.h"
@@ -9,6 +10,7 @@ namespace leash::orders {
 namespace {
 
 constexpr std::size_t kMostCopies = 3;
+constexpr std::size_t kMostMissedBytes = 64 << 10;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ Carrier::Carrier(const Store& store) : save_(store.save) {
     site.sure = kept.edition().sure();
     for (const wire::SealedEdition& sealed : kept.sealed()) site.add(sealed);
   }
+  gather_warranted();
 }
 
 bool Carrier::Site::add(const wire::SealedEdition& sealed) {
@@ -49,7 +52,10 @@ bool Carrier::Site::add(const wire::SealedEdition& sealed) {
 
 wire::OrderNews Carrier::take(const std::string& site, const wire::OrderNews& news) {
   Site& own = sites_[site];
-  if (!news.editions().empty() && own.add(news.editions(0))) save();
+  if (!news.editions().empty() && own.add(news.editions(0))) {
+    save();
+    gather_warranted();
+  }
   wire::OrderNews answer;
   fill(site, *answer.mutable_mark());
   if (own.covers == own.book.digest()) return answer;
@@ -65,6 +71,37 @@ void Carrier::fill(const std::string& site, wire::OrderMark& mark) const {
   mark.set_digest(own.book.digest());
   mark.set_covers(own.covers == own.book.digest() ? 0 : own.covers);
   mark.set_sure(own.sure);
+}
+
+void Carrier::gather_warranted() {
+  ++changes_;
+  for (const Site& site : std::views::values(sites_)) {
+    for (const wire::Order& order : site.book.orders()) {
+      if (order.warrants().empty()) continue;
+      // The warrants are for the order as it was first given.
+      wire::Order& first = warranted_.try_emplace(id_of(order), order).first->second;
+      if (!first.first_by().empty()) first.mutable_given()->set_by(first.first_by());
+      first.clear_first_by();
+    }
+  }
+  std::erase_if(warranted_, [&](const auto& entry) {
+    const auto books = sites_ | std::views::values | std::views::transform(&Site::book);
+    const auto has_it = [&](const Book& book) { return book.find(entry.first) != nullptr; };
+    const auto has_lifted_it = [&](const Book& book) { return book.is_lifted(entry.first); };
+    return std::ranges::none_of(books, has_it) || std::ranges::any_of(books, has_lifted_it);
+  });
+}
+
+std::vector<wire::Order> Carrier::missed_at(const std::string& site) const {
+  const auto own = sites_.find(site);
+  std::vector<wire::Order> missed;
+  std::size_t bytes = 0;
+  for (const auto& [id, order] : warranted_) {
+    if (own != sites_.end() && own->second.book.find(id) != nullptr) continue;
+    bytes += order.ByteSizeLong();
+    if (bytes <= kMostMissedBytes) missed.push_back(order);
+  }
+  return missed;
 }
 
 void Carrier::save() const {

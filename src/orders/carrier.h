@@ -1,6 +1,9 @@
 // A robot's or server's copy of the orders. It also keeps the editions that they came in, under
 // their relays' seals, and hands those to any relay of that site which lacks something. So a relay
 // that has lost its disk can catch up while the other relays are down.
+//
+// A shared server has several sites' orders, so it can also bring one what it missed of the
+// region's.
 #pragma once
 
 #include <functional>
@@ -27,6 +30,10 @@ class Carrier {
   wire::OrderNews take(const std::string& site, const wire::OrderNews& news);
   void fill(const std::string& site, wire::OrderMark& mark) const;
   [[nodiscard]] const Book& book(const std::string& site) { return sites_[site].book; }
+  // Those with warrants that some other site has, and that none has lifted.
+  [[nodiscard]] std::vector<wire::Order> missed_at(const std::string& site) const;
+  // Rises whenever that may have changed.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
 
  private:
   struct Copy {
@@ -42,10 +49,13 @@ class Carrier {
     bool add(const wire::SealedEdition& sealed);  // True if that changes what is saved.
   };
 
+  void gather_warranted();
   void save() const;
 
   std::function<void(const wire::Kept&)> save_;
   std::map<std::string, Site> sites_;
+  std::map<Id, wire::Order> warranted_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace leash::orders

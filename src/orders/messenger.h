@@ -2,6 +2,7 @@
 // site, and gathers their reports.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,6 +30,8 @@ struct Errand {
   bool wait = false;     // Until every robot that the order is for obeys.
   bool unasked = false;  // As in OrderRequest. Others may follow, so it hardly waits for disks.
   Duration patience = 5s;
+  // Called once, when a hold or limit for the whole region has got its id.
+  std::function<void(wire::Order&)> warrant = [](wire::Order&) {};
 
   [[nodiscard]] bool clears() const { return give && give->kind() == wire::Order::CLEAR; }
 };
@@ -76,6 +79,8 @@ class Messenger final : public wire::Node {
   [[nodiscard]] std::vector<Findings> findings() const;
   // Lets the relays forget its links. The next errand dials again.
   void hang_up();
+  // Some relay has said so, as in OrderReport. The file of a key of b9fe3438 does not.
+  [[nodiscard]] bool is_key_narrow() const { return is_key_narrow_; }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
   void on_link_down(Instant now, LinkId link) override;
@@ -85,6 +90,7 @@ class Messenger final : public wire::Node {
 
  private:
   struct Line {
+    std::string address;
     bool is_seed = false;
     std::string name;
     LinkId link{};
@@ -126,6 +132,7 @@ class Messenger final : public wire::Node {
   Errand errand_;
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
+  bool is_key_narrow_ = false;
   Instant began_;
   Instant next_round_ = kNever;
 };

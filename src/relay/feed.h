@@ -7,18 +7,13 @@
 
 namespace leash::relay {
 
-// A thin line's queue would drop the end of a burst of such a message, each time that it is sent.
-inline bool is_large(const google::protobuf::MessageLite& message) {
-  return message.ByteSizeLong() > 4 * wire::kMaxDatagramBytes;
-}
-
 class Feed {
  public:
   // True if it sent that. A large one goes by the link's courier, if it has one.
   bool serve(Instant now, bool behind, const wire::Envelope& whole, wire::Channel& channel,
              wire::Courier* courier = nullptr) {
     if (!behind || now < next_) return false;
-    const bool in_parts = courier != nullptr && is_large(whole);
+    const bool in_parts = courier != nullptr && wire::is_large(whole);
     if (in_parts && courier->backed_up()) return false;
     next_ = now + gap_.lengthen();
     in_parts ? courier->send_surely(now, channel, whole) : channel.send(whole);

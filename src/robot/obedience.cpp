@@ -43,14 +43,14 @@ std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
 Obedience::Obedience(ObedienceOptions options, Pilot& pilot, std::function<void(Instant)> on_pin)
     : options_(std::move(options)), pilot_(pilot), on_pin_(std::move(on_pin)) {}
 
-void Obedience::on_news(Instant now, const wire::OrderNews& news, wire::Channel& relay) {
+wire::Envelope Obedience::on_news(Instant now, const wire::OrderNews& news) {
   const std::uint64_t digest = carrier_.book({}).digest();
   wire::Envelope answer;
   *answer.mutable_order_news() = carrier_.take({}, news);
   if (carrier_.book({}).digest() != digest) select(now);
   if (news.has_clearance()) take(now, news.clearance());
   fill(*answer.mutable_order_news()->mutable_mark());
-  relay.send(answer);
+  return answer;
 }
 
 void Obedience::on_fix(Instant now, const std::optional<Fix>& fix) {

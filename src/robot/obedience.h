@@ -28,7 +28,8 @@ class Obedience {
 
   // Puts the saved orders into effect.
   void begin(Instant now) { select(now); }
-  void on_news(Instant now, const wire::OrderNews& news, wire::Channel& relay);
+  // Returns the answer to that relay.
+  wire::Envelope on_news(Instant now, const wire::OrderNews& news);
   // With no fix, the robot is inside every area.
   void on_fix(Instant now, const std::optional<Fix>& fix);
   void on_report(const guard::Report& report, bool base_has_fault);

@@ -15,6 +15,16 @@ namespace {
 
 constexpr Duration kBuildPeriod = 2s;
 
+wire::Listing listing_of(const wire::Roster& roster) {
+  wire::Listing listing;
+  for (const auto& [host, name] : roster.seeds()) {
+    wire::Listing::Seed& seed = *listing.add_seeds();
+    seed.set_host(host);
+    seed.set_name(name);
+  }
+  return listing;
+}
+
 }  // namespace
 
 Lender::Lender(Instant now, const Options& options, wire::Network& network, Slots& slots,
@@ -75,10 +85,23 @@ void Lender::on_need(Instant now, Borrower& from, const wire::Need& need) {
   lend(now, &from);
 }
 
-void Lender::on_order_news(Borrower& from, const wire::OrderNews& news) {
+void Lender::on_order_news(Instant now, Borrower& from, const wire::OrderNews& news) {
   wire::Envelope answer;
   *answer.mutable_order_news() = orders_.take(from.site->name, news);
-  from.channel.send(answer);
+  wire::send_repeatable(now, from.channel, from.courier, answer);
+}
+
+void Lender::bring_missed_orders(Instant now, Borrower& to) {
+  if (to.reminder.changes != orders_.changes()) to.reminder = {orders_.changes()};
+  if (now < to.reminder.next) return;
+  to.reminder.next = now + to.reminder.gap.lengthen();
+  const std::vector<wire::Order> missed = orders_.missed_at(to.site->name);
+  if (missed.empty()) return;
+  wire::Envelope message;
+  wire::OrderNews& news = *message.mutable_order_news();
+  orders_.fill(to.site->name, *news.mutable_mark());
+  news.mutable_missed()->Add(missed.begin(), missed.end());
+  wire::send_repeatable(now, to.channel, to.courier, message);
 }
 
 void Lender::set_version(const std::string& version) {
@@ -115,6 +138,10 @@ bool Lender::maintain(Instant now) {
   // A new cell takes slots only as fast as it gets robots.
   for (const LinkId closed : sites_.maintain(now, borrowers_, slots_.begin()->lent_to))
     forget(closed);
+  for (Borrower& relay : borrowers_) {
+    if (relay.courier.busy()) relay.courier.on_timer(now, relay.channel);
+    bring_missed_orders(now, relay);
+  }
   return true;
 }
 
@@ -224,7 +251,10 @@ bool Lender::offers_to_take(const wire::Observation& frame) const {
 void Lender::send_offer(Instant now, Borrower& to) {
   wire::Envelope message;
   fill_offer(now, to, *message.mutable_offer());
-  if (now >= to.told_build + kBuildPeriod) {
+  const bool is_build_due = now >= to.told_build + kBuildPeriod;
+  if (is_build_due || !to.echoed)
+    *message.mutable_offer()->mutable_orders()->mutable_listing() = listing_of(*to.site->roster);
+  if (is_build_due) {
     to.told_build = now;
     message.mutable_offer()->set_build(std::string(build()));
     // A server that batches has fewer and fuller calls by design.

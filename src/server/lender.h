@@ -26,7 +26,7 @@ class Lender {
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
   void on_link_down(LinkId link);
   void on_need(Instant now, Borrower& from, const wire::Need& need);
-  void on_order_news(Borrower& from, const wire::OrderNews& news);
+  void on_order_news(Instant now, Borrower& from, const wire::OrderNews& news);
   // Offers name it even before the model serves, so that relays can plead for its pinned robots.
   void set_version(const std::string& version);
   void on_model_ready(Instant now);
@@ -68,6 +68,7 @@ class Lender {
   void forget(LinkId link);
   LinkId next_holder(Instant now, const Slot& slot, const Borrower* asker);
   void note_loans();
+  void bring_missed_orders(Instant now, Borrower& to);
   [[nodiscard]] Instant next_offer(const Borrower& borrower) const;
   void send_offer(Instant now, Borrower& to);
 

@@ -86,6 +86,10 @@ class Network {
   [[nodiscard]] virtual std::string key_at(LinkId /*link*/) const { return {}; }
   // Whether this relay would take that key now.
   [[nodiscard]] virtual bool admits(const std::string& /*key*/) const { return true; }
+  // Only a server's list withdraws that key. No keyring here, at a relay or at an archive does.
+  [[nodiscard]] virtual bool has_forgotten_withdrawal(const std::string& /*key*/) const {
+    return false;
+  }
 };
 
 // A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with

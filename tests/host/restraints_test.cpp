@@ -465,6 +465,31 @@ TEST_F(RestraintsTest, APinFromAReplacedDiskNeverPassesForTheLater) {
   }
 }
 
+TEST_F(RestraintsTest, ALaterBackupUndoesNoPinThatWasSetAfterARestore) {
+  namespace fs = std::filesystem;
+  const auto pin = [&](const std::string& version) {
+    restart();
+    SavedPin(*restraints, {}, [](const std::string&) {}).save({version});
+    restraints.reset();
+  };
+  const std::array copies{disk.path() / "model_pin", spare / "model_pin"};
+  const fs::path early = disk.path() / "early";
+  const fs::path late = disk.path() / "late";
+  constexpr auto kOver = fs::copy_options::overwrite_existing;
+  for (const fs::path& restored : copies) {
+    pin("first");
+    fs::copy(restored, early, kOver);
+    for (int run = 0; run < 3; ++run) pin("withdrawn");
+    fs::copy(restored, late, kOver);
+    for (const fs::path& copy : copies) fs::copy(early, copy, kOver);
+    pin("new");
+    fs::copy(late, restored, kOver);
+    restart();
+    EXPECT_THAT(SavedPin(*restraints, {}, [](const std::string&) {}).at_start().version,
+                HasSubstr("cannot be read"));
+  }
+}
+
 TEST_F(RestraintsTest, AHoldWaitsForNoOtherFile) {
   spare.clear();
   restart();

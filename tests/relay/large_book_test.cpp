@@ -1,6 +1,8 @@
 // A book of 25 kB crosses lines whose queues hold half of that.
 #include "relay/ordered_site.h"
 #include "rig/shaped_link.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
 
 namespace leash::relay {
 namespace {
@@ -14,6 +16,14 @@ class LargeBook : public Orders {
     limit.set_limit_um_s(1);
     limit.mutable_given()->set_why(std::string(480, 'x'));
     for (int i = 0; i < 50; ++i) run({.give = limit});
+  }
+
+  void expect_it_back_from(rig::Port& carrier) {
+    board_.run_for(2s);
+    carrier.send_over(line_, "a");
+    hosts_["a"].disk.Clear();
+    start("a", {"a"});
+    EXPECT_TRUE(board_.run_until([&] { return view("a").in_force.size() == 50; }));
   }
 
   rig::ShapedLink line_{board_, {.mbit_s = 2, .queue = 10}};
@@ -37,6 +47,18 @@ TEST_F(LargeBook, ReachesAnotherRelay) {
   start("b", {"a"}, CatchUp::kRelays);
   EXPECT_TRUE(board_.run_until([&] { return !view("b").catching_up; }, 3s));
   EXPECT_EQ(view("b").in_force.size(), 50);
+}
+
+TEST_F(LargeBook, ComesBackFromAServer) {
+  rig::TestServer server(board_, {.name = "gpu", .relays = {"a"}});
+  expect_it_back_from(server.port);
+}
+
+TEST_F(LargeBook, ComesBackFromARobot) {
+  rig::TestRobot robot(board_, "robot", {}, {"a"});
+  robot::Obedience obedience({.restrain = [](const auto&) {}}, robot.pilot(), [](Instant) {});
+  robot.logic().obey(obedience);
+  expect_it_back_from(robot.port);
 }
 
 }  // namespace

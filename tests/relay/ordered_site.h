@@ -41,6 +41,7 @@ class Orders : public testing::Test {
       host.disk = kept;
       board_.after(1ms, [&host, digest] { host.relay->on_orders_saved(digest, {}); });
     };
+    options.orders.seal = std::bind_front(&host::OrderSeals::seal, seals_);
     options.orders.is_genuine = std::bind_front(&host::OrderSeals::is_genuine, seals_);
     host.port->plug(host.relay.emplace(board_.now(), options, *host.port, ++boots_));
   }

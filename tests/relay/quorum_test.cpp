@@ -39,7 +39,8 @@ class Quorum : public Orders {
   // Whether a new robot drives there, by a new server. Neither has a copy of the orders.
   bool drives_at(const std::string& relay) {
     const std::string number = std::to_string(robots_.size());
-    servers_.emplace_back(board_, server::Options{.name = "gpu" + number, .relays = {relay}})
+    const Names relays = servers_list_.empty() ? Names{relay} : servers_list_;
+    servers_.emplace_back(board_, server::Options{.name = "gpu" + number, .relays = relays})
         .warm_up();
     rig::TestRobot& robot = robots_.emplace_back(
         board_, "robot" + number, guard::Limits{.expire_after = 1500ms}, Names{relay});
@@ -49,6 +50,7 @@ class Quorum : public Orders {
   }
 
   Names listed_;
+  Names servers_list_;
   OrderOptions options_{.lists_operator = true};
   rig::ShapedLink cut_{board_};
   std::deque<rig::TestServer> servers_;
@@ -172,6 +174,80 @@ TEST_F(Quorum, CountsARelayThatWasOnlyHeardBeforeAnyOrder) {
   restart("b");
   EXPECT_FALSE(board_.run_until([&] { return steers("a") || steers("b"); }));
   EXPECT_THAT(view("b").awaited, ElementsAre("annex"));
+}
+
+class RestoredQuorum : public Quorum {
+ protected:
+  // Relay c joins, and a limit is confirmed.
+  RestoredQuorum() {
+    open_site({"a", "b"});
+    for (const char* name : {"a", "b"}) backups_[name] = hosts_[name].disk;
+    open_site({"a", "b", "c"});
+    wire::Order limit = hold();
+    limit.set_kind(wire::Order::LIMIT);
+    limit.set_limit_um_s(300'000);
+    EXPECT_TRUE(run({.give = limit}).durable());
+  }
+  void hold_and_restore() {
+    ASSERT_TRUE(confirms());
+    kill({"a", "b", "c"});
+    for (const auto& [name, backup] : backups_) {
+      hosts_[name].disk = backup;
+      start_with(name, {"a", "b"}, options_);
+    }
+    board_.run_for(5s);
+  }
+  void expect_a_wait_for_c() {
+    EXPECT_FALSE(drives_at("a"));
+    EXPECT_FALSE(run({}).caught_up);
+    EXPECT_THAT(view("b").awaited, ElementsAre("c"));
+    restart("c");
+    ASSERT_TRUE(board_.run_until([&] { return steers("a"); }));
+    EXPECT_EQ(view("a").in_force.size(), 2);
+  }
+
+  std::map<std::string, wire::Kept> backups_;
+};
+
+TEST_F(RestoredQuorum, AwaitsARelayThatOnlyItsServersList) {
+  hold_and_restore();
+  servers_list_ = listed_;
+  expect_a_wait_for_c();
+}
+
+TEST_F(RestoredQuorum, AwaitsARelayThatOnlyALaterCopyOfTheOrdersNames) {
+  wire::Kept its_disk;
+  server::Options options{.name = "spare", .relays = {"a"}};
+  options.orders.save = [&](const wire::Kept& kept) { its_disk = kept; };
+  rig::TestServer before(board_, options);
+  board_.run_for(1s);
+  before.port.unplug();
+  hold_and_restore();
+  options.name = "returned";
+  options.orders.kept = its_disk;
+  const rig::TestServer after(board_, options);
+  board_.run_for(1s);
+  expect_a_wait_for_c();
+}
+
+TEST_F(Quorum, DoubtsNoServersListOnceAnotherHasAgreedOrTheStrangerIsRetired) {
+  open_site({"a", "b"});
+  ASSERT_TRUE(drives_at("a"));
+  servers_list_ = {"a", "b", "yet-to-come"};
+  EXPECT_TRUE(drives_at("a"));
+  servers_.front().port.unplug();
+  open_site({"a", "b"});
+  EXPECT_FALSE(drives_at("a"));
+  options_.retired = {"yet-to-come"};
+  open_site({"a", "b"});
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, TakesAServersOtherAddressForADeadRelays) {
+  open_site({"a", "b"});
+  kill({"b"});
+  servers_list_ = {"a", "outer-b"};
+  EXPECT_TRUE(drives_at("a"));
 }
 
 TEST_F(Quorum, ShrinksOnlyByTheOperatorsWord) {

@@ -19,7 +19,7 @@ class Obeying : public testing::Test, protected rig::Piloted {
     for (const float at : {0.F, -9.F, 9.F, 0.F, 0.F, 9.F}) order.mutable_robots()->add_area(at);
     wire::OrderNews news;
     news.add_editions()->set_edition(edition.SerializeAsString());
-    obedience_.on_news(board.now(), news, relay_);
+    obedience_.on_news(board.now(), news);
   }
 
   bool is_held_at(float x_m, double radius_m = 0) {
@@ -34,7 +34,6 @@ class Obeying : public testing::Test, protected rig::Piloted {
   }
 
   orders::Set set_{1};
-  wire::Channel relay_{board.add("relay", wire::Role::kRelay), LinkId{99}};
   Obedience obedience_{
       {.restrain = [this](const auto& change) { change(set_); }}, pilot, [](Instant) {}};
 };
@@ -83,7 +82,7 @@ TEST_F(Obeying, AClearanceMustBeFreshAndForThisFaultAndThisPlace) {
     for (const float at : {0.F, -9.F, 9.F, 0.F, 0.F, 9.F}) {
       clearance.mutable_order()->mutable_robots()->add_area(at);
     }
-    obedience_.on_news(board.now(), news, relay_);
+    obedience_.on_news(board.now(), news);
     return set_.all().empty();
   };
   const std::uint64_t fault = mark().fault();

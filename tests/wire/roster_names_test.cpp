@@ -113,6 +113,15 @@ TEST_F(RosterWorld, RelaysThatGiveOneNameAsTheirAddressFindEachOther) {
   EXPECT_TRUE(hears("2"));
 }
 
+TEST_F(RosterWorld, RelaysThatShareTheirAddressNeedNoSeeds) {
+  names["all"] = {"1", "2"};
+  relays = {{"1", {"self"}}, {"2", {"other"}}};
+  start({}, Role::kRelay);
+  list({{"self", "all"}});
+  run_for(1s);
+  EXPECT_TRUE(hears("2"));
+}
+
 TEST_F(RosterWorld, ASeedIsFoundThoughItsRelaySpellsItsAddressOtherwise) {
   names["b"] = {"2"};
   start({"b"}, Role::kRelay);

@@ -31,9 +31,7 @@ bool is_same_node(const io::NodeKey& old, const io::NodeKey& key, const Keyrings
   });
 }
 
-Result<fs::path> key_file(const Arguments& arguments, const Keyrings& keyrings,
-                          const io::NodeKey& key) {
-  const std::string& name = key.claim.identity.name;
+Result<fs::path> file_for(const Arguments& arguments, const std::string& name) {
   fs::path file = arguments.out;
   if (file.empty() || fs::is_directory(file)) {
     if (name.find('/') != std::string::npos) return fail("{}: name its file with --out", name);
@@ -41,6 +39,21 @@ Result<fs::path> key_file(const Arguments& arguments, const Keyrings& keyrings,
   } else if (arguments.names.size() > 1) {
     return fail("{}: with several names, --out must be a folder that exists", file.string());
   }
+  return file;
+}
+
+// Of the key in the file that is about to be replaced, if that came from this keyring. Or else 0.
+std::uint32_t replaced_generation(const Arguments& arguments, const io::Keyring& keyring,
+                                  const std::string& name) {
+  const Result<io::NodeKey> old =
+      file_for(arguments, name).and_then(config::Document::load).and_then(io::parse_key);
+  return old && comes_from(*old, keyring) ? old->claim.identity.generation : 0;
+}
+
+Result<fs::path> key_file(const Arguments& arguments, const Keyrings& keyrings,
+                          const io::NodeKey& key) {
+  const std::string& name = key.claim.identity.name;
+  fs::path file = TRY(file_for(arguments, name));
   if (fs::exists(file)) {
     const Result<io::NodeKey> old = config::Document::load(file).and_then(io::parse_key);
     if (!old || old->claim.identity.name != name) {
@@ -182,11 +195,13 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   std::string done = fs::is_directory(arguments.keyring) ? io::introduce_sites(keyrings) : "";
   Keyrings planned = keyrings;
   for (auto& [file, keyring] : planned) {
-    const io::IssuedNames issued = TRY(issued_names(file, keyring));
+    io::IssuedNames issued = TRY(issued_names(file, keyring));
     // A node that a restored keyring lacks still has a key, which the new one must outrank.
-    for (const auto& [name, generation] : issued.generations) {
-      if (arguments.role && names.contains(name))
-        keyring.nodes.insert({name, {.issued = generation}});
+    for (const std::string& name : names) {
+      if (!arguments.role || keyring.nodes.contains(name)) continue;
+      const std::uint32_t generation =
+          std::max(issued.generations[name], replaced_generation(arguments, keyring, name));
+      if (generation > 0) keyring.nodes[name] = {.issued = generation};
     }
   }
   std::vector<KeyFile> keys;

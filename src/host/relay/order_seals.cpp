@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include "keys/warrants.h"
+
 namespace leash::host {
 namespace {
 
@@ -28,6 +30,11 @@ bool OrderSeals::is_genuine(const wire::SealedEdition& sealed) const {
     }
   }
   return false;
+}
+
+std::string OrderSeals::warrantor(const wire::Order& order) const {
+  const std::optional<io::Claim> claim = io::find_warrantor(secrets_, order);
+  return claim ? io::to_string(*claim) : "";
 }
 
 }  // namespace leash::host

@@ -16,6 +16,8 @@ class OrderSeals {
 
   [[nodiscard]] std::string seal(const std::string& edition) const;
   [[nodiscard]] bool is_genuine(const wire::SealedEdition& sealed) const;
+  // As OrderOptions::warrantor.
+  [[nodiscard]] std::string warrantor(const wire::Order& order) const;
 
  private:
   std::vector<io::Secret> secrets_;

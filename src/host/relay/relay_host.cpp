@@ -27,6 +27,8 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
                      std::bind_front(&OrderSeals::seal, static_cast<OrderSeals*>(this));
                  own.orders.is_genuine =
                      std::bind_front(&OrderSeals::is_genuine, static_cast<OrderSeals*>(this));
+                 own.orders.warrantor =
+                     std::bind_front(&OrderSeals::warrantor, static_cast<OrderSeals*>(this));
                  if (!orders_file.empty())
                    own.orders.save = std::bind_front(&RelayHost::save_orders, this);
                  return relay::Relay(loop.clock().now(), std::move(own), network, entropy());
@@ -54,11 +56,12 @@ void RelayHost::set_keyring(io::Keyring keyring) {
 }
 
 void RelayHost::join_region(const io::Keyring& keyring) {
-  std::set<std::string> revoked;
+  std::map<std::string, relay::OperatorKeys> operators;
   for (const auto& [name, node] : keyring.nodes) {
-    if (node.role == wire::Role::kOperator && node.revoked >= node.issued) revoked.insert(name);
+    if (node.role == wire::Role::kOperator)
+      operators[name] = {node.revoked, node.sharing == io::Sharing::kSomeSites ? node.issued : 0};
   }
-  node_.set_region(keyring.region, std::move(revoked));
+  node_.set_region(keyring.region, std::move(operators));
   cluster_ = cluster_of(keyring);
   if (keyring.joined > 0)
     node_.give(now(), orders::joining_hold(keyring.site.name, keyring.joined));

@@ -96,6 +96,7 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
   const bool withdraws =
       got.whole && endpoint_.heard.take(endpoint_.relay_keys()->keyring, got.whole->sealed);
   if (withdraws) {
+    has_met_newer_keyring_ |= !server;
     endpoint_.warnings.say(now,
                            "a newer keyring withdraws keys that the one here admits, so those are "
                            "now refused too. Install the newest keyring here");

@@ -45,6 +45,8 @@ class ListExchange {
   // As wire::Network::is_cleared().
   [[nodiscard]] bool is_cleared(const Party& party) const;
   [[nodiscard]] bool is_informed() const { return informed_; }
+  // At a relay or an archive.
+  [[nodiscard]] bool has_met_newer_keyring() const { return has_met_newer_keyring_; }
   // An order that a restored relay took from a revoked key would spread, and stand. So a relay that
   // has just started awaits a server's list, but not for long: a fleet with no servers can be held.
   [[nodiscard]] bool may_hear_operators() const;
@@ -70,6 +72,7 @@ class ListExchange {
   // A relay may have been restored together with the archive. So it vouches for its list to no
   // archive until it has had a server's.
   bool informed_ = false;
+  bool has_met_newer_keyring_ = false;
 };
 
 }  // namespace leash::io

@@ -181,6 +181,12 @@ class SecureNetwork::Links final : public wire::Sessions {
     return claim && endpoint_.goes_by(*claim);
   }
 
+  bool has_forgotten_withdrawal(const std::string& key) {
+    const Result<Claim> claim = parse_claim(key);
+    return claim && admit(endpoint_.relay_keys()->keyring, *claim) && !admits(key) &&
+           !lists_.has_met_newer_keyring();
+  }
+
  private:
   // One session. Most are links by themselves.
   struct Link : Session {
@@ -543,5 +549,8 @@ bool SecureNetwork::is_cleared(LinkId link) const { return links_->is_cleared(li
 bool SecureNetwork::has_servers_list() const { return links_->lists().is_informed(); }
 std::string SecureNetwork::key_at(LinkId link) const { return links_->key_at(link); }
 bool SecureNetwork::admits(const std::string& key) const { return links_->admits(key); }
+bool SecureNetwork::has_forgotten_withdrawal(const std::string& key) const {
+  return links_->has_forgotten_withdrawal(key);
+}
 
 }  // namespace leash::io

@@ -100,6 +100,7 @@ class SecureNetwork final : public wire::Network {
   [[nodiscard]] bool has_servers_list() const override;
   [[nodiscard]] std::string key_at(LinkId link) const override;
   [[nodiscard]] bool admits(const std::string& key) const override;
+  [[nodiscard]] bool has_forgotten_withdrawal(const std::string& key) const override;
 
  private:
   class Links;

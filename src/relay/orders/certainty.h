@@ -21,6 +21,7 @@ struct Hearing {
   std::uint32_t known = 1;     // Of those, the ones whose members it has too.
   std::uint32_t unbroken = 1;  // Of those, the ones that have been sure since they started.
   bool vouched = false;        // One of those others is sure.
+  bool misses_one = false;     // Some node knows of a relay that is none of these.
 };
 
 class Certainty {
@@ -37,6 +38,7 @@ class Certainty {
     sure_ = (sure_ && hears_enough) || hearing.known == hearing.members ||
             (hearing.vouched && hearing.heard >= half) || (was_sure_ && hearing.unbroken >= half);
     was_sure_ |= sure_;
+    if (hearing.misses_one) sure_ = was_sure_ = false;
     must_hear_ =
         sure_ || predates_orders_ ? std::min(half, std::max(promised, hearing.heard)) : half;
   }

@@ -86,12 +86,18 @@ void Marshal::on_fault(Instant now, RobotOrders& robot, std::uint64_t fault) {
 
 void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
   if (offer.has_orders()) replica_.on_mark(server.orders, offer.orders());
+  if (offer.orders().has_listing()) {
+    replica_.on_listing(now, offer.orders().listing());
+    follow(now);
+  }
   replica_.on_server_heard(now, server.orders);
   replica_.serve(now, server.orders, server.channel, server.courier);
 }
 
 void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& news) {
   replica_.on_server_news(now, server.orders, news);
+  for (const wire::Order& order : news.missed())
+    replica_.on_missed(now, server.channel.link(), order);
   follow(now);
 }
 

@@ -19,6 +19,7 @@ Members::Members(std::string own_name, std::string own_address, const OrderOptio
       is_alone_(options.catch_up == CatchUp::kAlone),
       keyring_lists_relays_(options.keyring_lists_relays),
       network_(network) {
+  if (keyring_lists_relays_) outer_address_ = options.kept.members().outer_address();
   merge(options.kept.members());
   if (options.kept.has_members()) return;
   // The file of an earlier release has only names, of relays that promised nothing.
@@ -51,6 +52,7 @@ void Members::merge(const wire::Members& told) {
     if (entry.must_hear() > 0 && (member->must_hear == 0 || entry.must_hear() < member->must_hear))
       member->must_hear = entry.must_hear();
     if (member->seeds.empty()) member->seeds = {entry.seeds().begin(), entry.seeds().end()};
+    member->was_forgotten |= entry.forgotten();
     if (*member != before) count();
   }
 }
@@ -61,9 +63,32 @@ void Members::set_seeds(std::vector<Seed> seeds) {
   seeds_ = std::move(seeds);
   for (const Seed& seed : seeds_) {
     hosts_.insert(seed.host);
-    if (seed.name == own_name_) own_hosts_.insert(seed.host);
+    if (seed.name == own_name_ || seed.host == outer_address_) own_hosts_.insert(seed.host);
     if (Member* member = find_or_add(seed.name)) member->seeds.insert(seed.host);
   }
+  count();
+}
+
+void Members::add_forgotten(const std::string& name) {
+  if (Member* member = known_.contains(name) ? nullptr : find_or_add(name)) {
+    member->was_forgotten = true;
+    count();
+  }
+}
+
+void Members::on_listing(const wire::Listing& listing) {
+  if (static_cast<std::size_t>(listing.seeds_size()) > wire::kMaxRelays) return;
+  for (const wire::Listing::Seed& seed : listing.seeds()) {
+    if (seed.name() == own_name_) on_reached_at(seed.host());
+  }
+  if (listing_ && listing_->seeds().empty()) return;
+  listing_ = listing;
+  find_strangers();
+}
+
+void Members::on_reached_at(const std::string& host) {
+  if (!keyring_lists_relays_ || hosts_ != std::set{host} || !own_hosts_.insert(host).second) return;
+  outer_address_ = host;
   count();
 }
 
@@ -112,9 +137,11 @@ void Members::add_unmet_relays() {
       keyring_lists_relays_ && hosts.size() > 1 && hosts.size() == hosts_.size();
   if (only_count) met = size();
   for (const std::string& host : hosts | std::views::drop(met)) others_.emplace(host, 0);
-  are_seeds_for_outsiders_ = only_count && met >= hosts.size();
+  are_seeds_for_outsiders_ =
+      (only_count && met >= hosts.size()) || hosts_ == std::set{outer_address_};
   // Before it takes itself to be alone, each address has its say.
   for (const Seed& seed : seeds_) {
+    if (seed.host == outer_address_) continue;
     if (others_.empty() && !has_dialled_all_ && seed.name.empty() && !is_retired(seed.host))
       others_.emplace(seed.host, 0);
   }
@@ -128,6 +155,39 @@ bool Members::leads_to_another(const std::string& host) const {
          (others_.contains(host) || std::ranges::any_of(known_, is_there));
 }
 
+// A relay that has never answered goes by its address. Empty if none is known there.
+std::string Members::name_at(const std::string& host) const {
+  if (own_hosts_.contains(host)) return own_name_;
+  for (const auto& [name, member] : known_) {
+    if (member.was_at(host)) return name;
+  }
+  return others_.contains(host) || is_retired(host) ? host : "";
+}
+
+std::set<std::string> Members::strangers_in(const wire::Listing& listing) const {
+  std::set<std::string> unlisted(retired_.begin(), retired_.end());
+  for (const std::string& name : std::views::keys(others_)) unlisted.insert(name);
+  std::set<std::string> hosts;
+  for (const wire::Listing::Seed& seed : listing.seeds()) hosts.insert(seed.host());
+  for (const wire::Listing::Seed& seed : listing.seeds()) {
+    const bool is_known = seed.name() == own_name_ || known_.contains(seed.name());
+    const std::string name = is_known ? seed.name() : name_at(seed.host());
+    if (!name.empty()) hosts.erase(seed.host());
+    unlisted.erase(name);
+  }
+  // A server may have other addresses for the relays than they have for each other.
+  if (hosts.size() <= unlisted.size()) hosts.clear();
+  return hosts;
+}
+
+void Members::find_strangers() {
+  strangers_ = strangers_in(listing_.value_or(wire::Listing()));
+  if (listing_ && strangers_.empty()) listing_->Clear();
+  for (const auto& [name, member] : known_) {
+    if (member.is_forgotten() && !is_retired(name)) strangers_.insert(name);
+  }
+}
+
 void Members::count() {
   changed_ = true;
   others_.clear();
@@ -135,6 +195,7 @@ void Members::count() {
     if (member.is_here || !is_retired(name)) others_[name] = member.must_hear;
   }
   add_unmet_relays();
+  find_strangers();
   const bool names_another =
       std::ranges::any_of(hosts_, [&](const std::string& host) { return leads_to_another(host); });
   if (keyring_lists_relays_) {
@@ -171,6 +232,7 @@ wire::Members Members::news(std::uint32_t own_must_hear) const {
     entry.set_name(name);
     entry.set_address(member.address);
     entry.set_must_hear(member.must_hear);
+    entry.set_forgotten(member.is_forgotten());
   }
   news.set_digest(digest | 1);
   return news;
@@ -178,11 +240,13 @@ wire::Members Members::news(std::uint32_t own_must_hear) const {
 
 wire::Members Members::kept() const {
   wire::Members kept;
+  kept.set_outer_address(outer_address_);
   for (const auto& [name, member] : known_) {
     wire::Members::Member& entry = *kept.add_members();
     entry.set_name(name);
     entry.set_address(member.address);
     entry.set_must_hear(member.must_hear);
+    entry.set_forgotten(member.is_forgotten());
     entry.mutable_seeds()->Add(member.seeds.begin(), member.seeds.end());
   }
   return kept;

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -29,6 +30,12 @@ class Members {
   void add(const std::string& name) { find_or_add(name); }
   void merge(const wire::Members& told);
   void set_seeds(std::vector<wire::Roster::Seed> seeds);
+  // From a copy of the orders that knows more than this relay did.
+  void add_forgotten(const std::string& name);
+  // A server's. The first that lists only known relays shows that no restore has lost one.
+  void on_listing(const wire::Listing& listing);
+  // Another node has found this relay there. It may be a router's, which is silent from inside.
+  void on_reached_at(const std::string& host);
   void on_greeting(const std::string& name, const std::string& address, std::uint32_t must_hear);
   // A retired relay has to save orders for as long as it is heard, since it may steer.
   void on_silence(const std::string& name);
@@ -41,6 +48,8 @@ class Members {
   // its address.
   [[nodiscard]] const std::map<std::string, std::uint32_t>& others() const { return others_; }
   [[nodiscard]] std::size_t size() const { return others_.size() + 1; }
+  // Relays that only robots or servers know of, by name or address. Each may have orders.
+  [[nodiscard]] const std::set<std::string>& strangers() const { return strangers_; }
   [[nodiscard]] bool is_retired(const std::string& name) const;
   // With this relay's own.
   [[nodiscard]] std::set<std::string> names() const;
@@ -60,7 +69,11 @@ class Members {
     std::uint32_t must_hear = 0;
     bool has_spoken = false;  // In this boot.
     bool is_here = false;
+    bool was_forgotten = false;
 
+    [[nodiscard]] bool is_forgotten() const {
+      return was_forgotten && address.empty() && must_hear == 0;
+    }
     [[nodiscard]] bool was_at(const std::string& host) const {
       return address == host || seeds.contains(host);
     }
@@ -71,6 +84,9 @@ class Members {
   [[nodiscard]] std::vector<std::string> unexplained_hosts() const;
   void add_unmet_relays();
   [[nodiscard]] bool leads_to_another(const std::string& host) const;
+  [[nodiscard]] std::string name_at(const std::string& host) const;
+  [[nodiscard]] std::set<std::string> strangers_in(const wire::Listing& listing) const;
+  void find_strangers();
   void count();
 
   const std::string own_name_;
@@ -84,6 +100,9 @@ class Members {
   std::set<std::string> hosts_;                    // Of those seeds.
   std::set<std::string> own_hosts_{own_address_};  // They have led to this relay in this boot.
   std::map<std::string, std::uint32_t> others_;
+  std::set<std::string> strangers_;
+  std::string outer_address_;
+  std::optional<wire::Listing> listing_;  // The last, until one has had no strangers. Then empty.
   bool has_dialled_all_ = false;
   bool config_tells_ = false;
   bool are_seeds_for_outsiders_ = false;

@@ -34,6 +34,14 @@ struct OrderOptions {
   // Proves to the site's relays that an edition is a relay's.
   std::function<std::string(const std::string& edition)> seal = [](auto&&) { return ""; };
   std::function<bool(const wire::SealedEdition&)> is_genuine = [](auto&&) { return true; };
+  // The key that has warranted an order for this site, as Network::key_at() names it. Empty: none.
+  std::function<std::string(const wire::Order&)> warrantor = [](auto&&) { return ""; };
+};
+
+// What a keyring says of one operator's keys, by their generations.
+struct OperatorKeys {
+  std::uint32_t revoked = 0;  // This one and all before it.
+  std::uint32_t narrow = 0;   // This one was issued for chosen sites alone.
 };
 
 }  // namespace leash::relay

@@ -63,6 +63,39 @@ void Replica::give(Instant now, const wire::Order& order) {
   if (book_.give(order)) on_change(now);
 }
 
+void Replica::note_giver(orders::Id id, const std::string& key) {
+  if (!network_.has_servers_list()) given_alone_[id] = key;
+}
+
+// A server has its list from this site's relays. If this is the only one, and its keyring is older,
+// then it has been restored since. So the key was withdrawn before this boot, and had no say in it.
+void Replica::lift_void_orders(Instant now) {
+  for (const auto& [id, key] : std::exchange(given_alone_, {})) {
+    const wire::Order* order = book_.find(id);
+    if (order == nullptr || members_.size() > 1 || !is_sure() ||
+        !network_.has_forgotten_withdrawal(key))
+      continue;
+    wire::History::Entry entry;
+    *entry.mutable_order() = *order;
+    *entry.mutable_lifted() = order->given();
+    entry.mutable_lifted()->set_by("relay " + name_);
+    entry.mutable_lifted()->set_why("its giver's key had already been withdrawn");
+    lift(now, entry);
+  }
+}
+
+void Replica::on_missed(Instant now, LinkId link, const wire::Order& order) {
+  const orders::Id id = orders::id_of(order);
+  if (book_.find(id) != nullptr || book_.is_lifted(id) || !network_.is_cleared(link)) return;
+  if (!orders::restrains(order) || !orders::check(order)) return;
+  const std::string key = options_.warrantor(order);
+  if (key.empty() || !network_.admits(key) ||
+      book_with_aside().message().ByteSizeLong() + order.ByteSizeLong() > kMostBytesWithCopies) {
+    return;
+  }
+  is_sure() ? give(now, order) : put_aside(order, key);
+}
+
 void Replica::put_aside(const wire::Order& order, const std::string& key) {
   if (book_with_aside().find(orders::id_of(order)) != nullptr) return;
   wire::Kept::Aside& entry = aside_.emplace_back();
@@ -196,8 +229,8 @@ void Replica::save() {
   kept.mutable_members()->set_upgraded(is_upgraded_);
   kept.mutable_aside()->Add(aside_.begin(), aside_.end());
   kept.mutable_robots()->Add(robots_.begin(), robots_.end());
-  has_file_ |=
-      !book_.empty() || !aside_.empty() || !robots_.empty() || !kept.members().members().empty();
+  has_file_ |= !book_.empty() || !aside_.empty() || !robots_.empty() ||
+               !kept.members().members().empty() || !kept.members().outer_address().empty();
   if (!has_file_) return;
   unsaved_since_ = std::min(unsaved_since_, reviewed_);
   options_.save(kept, book_.digest());
@@ -331,6 +364,11 @@ void Replica::on_server_heard(Instant now, const OrderParty& server) {
   if (server.may_know_more || quiet_since_ == kNever) quiet_since_ = now;
 }
 
+void Replica::on_listing(Instant now, const wire::Listing& listing) {
+  members_.on_listing(listing);
+  if (misses_a_relay()) review(now);
+}
+
 void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& news) {
   if (news.editions().empty() || news.editions_size() > kMostEditions) return;
   if (std::exchange(party.taken, news.mark().digest()) == news.mark().digest()) return;
@@ -340,6 +378,9 @@ void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& new
     wire::Edition edition;
     if (!edition.ParseFromString(sealed.edition())) continue;
     if (options_.is_genuine(sealed)) {
+      if (!trusts_ && !book_.covers(edition.book())) {
+        for (const std::string& relay : edition.relays()) members_.add_forgotten(relay);
+      }
       take(now, edition);
     } else {
       edition.mutable_book()->clear_orders();
@@ -376,6 +417,10 @@ bool Replica::may_yet_be_dialled() const {
   return !has_seeds_ && members_.size() == 1 && reviewed_ < found_by_;
 }
 
+bool Replica::misses_a_relay() const {
+  return !members_.strangers().empty() && gives_orders() && options_.catch_up < CatchUp::kAnyone;
+}
+
 std::uint32_t Replica::must_hear() const {
   if (options_.catch_up >= CatchUp::kAnyone) return kUnbound;
   const bool would_wait = options_.lists_operator || options_.catch_up == CatchUp::kRelays;
@@ -386,7 +431,8 @@ std::uint32_t Replica::must_hear() const {
 bool Replica::steers() const {
   if (!std::ranges::all_of(aside_, &wire::Kept::Aside::has_lifted)) return false;
   const bool needs_no_word = certainty_.predates_orders() || options_.catch_up == CatchUp::kAnyone;
-  return is_sure() || members_.size() == 1 || (needs_no_word && book_.empty() && !has_trace_);
+  const bool is_alone = members_.size() == 1 && !misses_a_relay();
+  return is_sure() || is_alone || (needs_no_word && book_.empty() && !has_trace_);
 }
 
 bool Replica::may_free_robots() const {
@@ -402,7 +448,7 @@ Hearing Replica::count_echoes(Instant now) {
   const auto counts = [&](const std::string& name) {
     return members_.others().contains(name) && !members_.is_retired(name);
   };
-  Hearing hearing;
+  Hearing hearing{.misses_one = misses_a_relay()};
   hearing.members += std::ranges::count_if(std::views::keys(members_.others()), counts);
   for (auto& [name, peer] : peers_) {
     if (peer.newest.sent > peer.counted.sent && version_of(peer.newest.mark.digest()) &&
@@ -456,6 +502,7 @@ void Replica::maintain(Instant now) {
     next_look_at_seeds_ = now + kSeedsPeriod;
     members_.set_seeds(mesh_.seeds());
   }
+  if (network_.has_servers_list()) lift_void_orders(now);
   if (now >= found_by_) members_.on_all_dialled();
   for (const auto& [name, peer] : peers_) {
     if (!peer.is_here(now)) members_.on_silence(name);
@@ -465,13 +512,13 @@ void Replica::maintain(Instant now) {
 }
 
 std::vector<std::string> Replica::awaited(Instant now) const {
-  std::vector<std::string> names;
+  std::set<std::string> names;
+  if (misses_a_relay()) names = members_.strangers();
   for (const std::string& name : std::views::keys(members_.others())) {
     const auto peer = peers_.find(name);
-    if (peer == peers_.end() || peer->second.counted.sent <= now - kEchoLasts)
-      names.push_back(name);
+    if (peer == peers_.end() || peer->second.counted.sent <= now - kEchoLasts) names.insert(name);
   }
-  return names;
+  return {names.begin(), names.end()};
 }
 
 Confirmation Replica::confirmation(Instant now, BookVersion version) const {

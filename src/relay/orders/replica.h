@@ -17,6 +17,9 @@
 
 namespace leash::relay {
 
+// Of the orders in force. A copy of another site's is larger, and this site may have its own too.
+inline constexpr std::size_t kMostBytesWithCopies = 128 << 10;
+
 class Replica {
  public:
   Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh,
@@ -25,6 +28,8 @@ class Replica {
   // Only a relay that is sure changes its book for an operator. Another may have been restored with
   // a keyring from before that operator's key was withdrawn.
   void give(Instant now, const wire::Order& order);
+  // That key is about to give an order whose id this relay has made. No key: another stands by it.
+  void note_giver(orders::Id id, const std::string& key);
   void lift(Instant now, const wire::History::Entry& entry);
   // Until it is sure, it saves the order and steers nobody. Then it checks the key again.
   void put_aside(const wire::Order& order, const std::string& key);
@@ -37,8 +42,12 @@ class Replica {
   // From a robot or server. False if a later mark has overtaken this one.
   bool on_mark(OrderParty& party, const wire::OrderMark& mark);
   void on_server_heard(Instant now, const OrderParty& server);
+  void on_listing(Instant now, const wire::Listing& listing);
+  void on_reached_at(const std::string& host) { members_.on_reached_at(host); }
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
   void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
+  // From the shared server at that link.
+  void on_missed(Instant now, LinkId link, const wire::Order& order);
   void serve(Instant now, OrderParty& party, wire::Channel& channel, wire::Courier& courier);
 
   // It saves these with the orders, at a site that gives any.
@@ -103,6 +112,7 @@ class Replica {
   Peer* on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
   void take(Instant now, const wire::Edition& edition);
   void take_aside(Instant now);
+  void lift_void_orders(Instant now);
   bool record(const wire::Order& order, const wire::Signature& lifted);
   void on_change(Instant now);
   void publish();
@@ -112,6 +122,7 @@ class Replica {
   void tell_peers();
   void serve_peer(Instant now, Peer& peer);
   Hearing count_echoes(Instant now);
+  [[nodiscard]] bool misses_a_relay() const;
   [[nodiscard]] bool may_yet_be_dialled() const;
   [[nodiscard]] bool is_witnessed(Instant now);
   [[nodiscard]] std::optional<BookVersion> version_of(std::uint64_t digest) const;
@@ -132,6 +143,8 @@ class Replica {
   orders::Book book_;
   orders::History history_;
   std::vector<wire::Kept::Aside> aside_;
+  // With their givers' keys: those that began in this boot, before any server was heard.
+  std::map<orders::Id, std::string> given_alone_;
   std::vector<wire::Kept::Robot> robots_;
   BookVersion version_ = 0;
   Instant changed_;

@@ -14,14 +14,12 @@ constexpr std::size_t kMostAudiences = 1024;
 // Each robot is sent all orders in force. Some room is left for holds alone.
 constexpr std::size_t kMostBytesInForce = 48 << 10;
 constexpr std::size_t kMostBytesWithHolds = 64 << 10;
-// A copy of another site's order is larger, and this site may have its own orders too.
-constexpr std::size_t kMostBytesWithCopies = 2 * kMostBytesWithHolds;
 
 }  // namespace
 
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (callers_.size() == kMostCallers) return network_.close(link);
-  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, now});
+  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, peer.generation, now});
 }
 
 wire::Channel* OperatorHandler::channel(LinkId link) {
@@ -52,6 +50,7 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
 
+  parts_.replica.on_reached_at(request.dialled());
   parts_.replica.review(now);
   wire::Envelope answer;
   wire::OrderReport& report = *answer.mutable_order_report();
@@ -66,7 +65,7 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   if (const orders::Book book = replica.book_with_aside(); request.digest() != book.digest())
     *report.mutable_book() = book.message();
   // A hold must not wait for the book.
-  if ((request.audience() != 0 || request.has_give()) && is_large(report.book()))
+  if ((request.audience() != 0 || request.has_give()) && wire::is_large(report.book()))
     report.clear_book();
   if (request.has_history() && request.history() != replica.history().digest()) {
     *report.mutable_history() = replica.history().message();
@@ -86,12 +85,18 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   }
   if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
   report.mutable_region()->Add(region_.begin(), region_.end());
+  report.set_key_is_narrow(keys_of(caller.name).narrow == caller.generation);
   send(now, caller, answer);
   return true;
 }
 
+OperatorKeys OperatorHandler::keys_of(const std::string& name) const {
+  const auto found = operators_.find(name);
+  return found == operators_.end() ? OperatorKeys() : found->second;
+}
+
 void OperatorHandler::send(Instant now, Caller& caller, const wire::Envelope& answer) {
-  if (!is_large(answer)) return caller.channel.send(answer);
+  if (!wire::is_large(answer)) return caller.channel.send(answer);
   // While an earlier answer is under way, an empty message keeps the caller from dialling anew.
   if (caller.courier.busy()) return caller.channel.send(wire::Envelope());
   caller.courier.send_surely(now, caller.channel, answer);
@@ -174,15 +179,20 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
     }
     TRY(check_order(request.give()));
     const std::string& first_by = request.give().first_by();
-    if (request.unasked() && revoked_operators_.contains(first_by))
-      return fail("{} is revoked here, so only `leash order repeat` brings that order", first_by);
-    const bool has_it =
-        !first_by.empty() && parts_.replica.book().find(orders::id_of(request.give())) != nullptr;
+    if (request.unasked() &&
+        std::max(request.give().key_generation(), 1U) <= keys_of(first_by).revoked) {
+      return fail("that key of {} is revoked here, so only `leash order repeat` brings its order",
+                  first_by);
+    }
+    const orders::Id id = orders::id_of(request.give());
+    const bool has_it = !first_by.empty() && parts_.replica.book().find(id) != nullptr;
     if (!has_it && !orders::restrains(request.give())) TRY(check_may_free_robots());
     if (!parts_.replica.is_sure()) {
       parts_.replica.put_aside(request.give(), key);
       return {};
     }
+    const bool is_new = own && orders::id_of(own->id.series(), own->id.number()) == id;
+    if (is_new || has_it) parts_.replica.note_giver(id, is_new ? key : "");
     if (!has_it) parts_.replica.give(now, request.give());
   } else {
     TRY(orders::check(signature));

@@ -20,6 +20,11 @@
 
 namespace leash::wire {
 
+// A thin line's queue would drop the end of a burst of such a message, each time that it is sent.
+inline bool is_large(const google::protobuf::MessageLite& message) {
+  return message.ByteSizeLong() > 4 * kMaxDatagramBytes;
+}
+
 // Every call takes the same link's channel.
 class Courier {
  public:
@@ -128,5 +133,12 @@ class Courier {
   Duration least_round_trip_ = Duration::max();
   int probes_ = 0;  // Since a part last arrived.
 };
+
+// For a message that is sent again until it has had its effect. So a large one may be left out.
+inline void send_repeatable(Instant now, Channel& channel, Courier& courier,
+                            const Envelope& message) {
+  if (!is_large(message)) return channel.send(message);
+  if (!courier.backed_up()) courier.send_surely(now, channel, message);
+}
 
 }  // namespace leash::wire

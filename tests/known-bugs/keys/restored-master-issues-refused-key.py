@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A server joined after the master's backup, and its key was once replaced. The master is restored,
-and issues that server a new key, which the server must take. The control restores nothing."""
+and has no copy of that key. It issues a new one, which the server must take. The control restores
+nothing."""
 import shutil
 import time
 
@@ -23,7 +24,8 @@ if not CONTROL:
     for note in folder.glob("master/keyring.toml.*"):
         note.unlink()
 time.sleep(2)
-issued = site.keys("issue", "server-1", "--role", "server").strip()
+issued = site.keys("issue", "server-1", "--role", "server", "--out", "master").strip()
+shutil.copy(folder / "master/server-1.key", folder)
 reload(site, server, "started")
 refused = "kept the old keys" in site.said("server-1")
 finish(refused, f"{issued} The server {'refuses it as an older copy' if refused else 'takes it'}")

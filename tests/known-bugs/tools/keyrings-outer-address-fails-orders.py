@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""A site's only relay works if its keyring names it by an address that only outsiders can reach."""
+"""A site's only relay works if its keyring names it by an address that only outsiders can reach.
+No shared server or region's operator has come by that address."""
 import re
 import time
 
@@ -17,7 +18,7 @@ site.keys("site", "--name", "leeds", "--relay", outer, "--planned-slots", 1)
 desk = Desk(site)
 site.start_relay()
 serve(site)
-robot = site.robot().drives()
+robot = site.robot()
 time.sleep(3)
 given = desk.run("limit", 0.4, "--all", "--why", "wet floor", "--wait", "--timeout", 4)
 status = site.status()

@@ -71,6 +71,19 @@ def test_a_restored_master_outranks_keys_that_it_never_knew(site):
     assert wait_for(lambda: issue_from_backup() > replaced, 5)
 
 
+def test_a_restored_master_outranks_the_key_that_it_overwrites(site):
+    def issue():
+        site.keys("issue", "gpu", "--role", "server")
+        return tomllib.loads((site.folder / "gpu.key").read_text())["generation"]
+
+    backup = (site.folder / "keyring.toml").read_text()
+    replaced = max(issue(), issue())
+    site.write("keyring.toml", backup)
+    for note in site.folder.glob("keyring.toml.*"):
+        note.unlink()
+    assert issue() > replaced
+
+
 def test_a_padded_number_of_slots_is_decimal(site):
     assert "10 reserved, 19 at most" in site.keys(
         "site", "--relay", *site.dialled, "--planned-slots", 1, "--reserved-slots", "010",

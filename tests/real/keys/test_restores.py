@@ -152,6 +152,34 @@ def test_a_restored_relay_awaits_its_servers_list_before_it_takes_an_order(site)
     assert desk.run("list", key="day-shift.key").returncode == 0
 
 
+def test_a_restored_lone_relay_ends_only_the_orders_that_a_key_gave_once_revoked(site):
+    desk, server = Desk(site), serve(site)
+    site.issue("former", "operator")
+    backup = back_up(site)
+    desk.run("limit", 0.4, "--all", "--why", "in good time", key="former.key")
+    revoke(site, "former")
+    server.send_signal(signal.SIGSTOP)
+    restore_relay(site, backup)
+    assert desk.run("hold", "--all", "--why", "too late", key="former.key").returncode == 0
+    desk.give("limit", 0.3, "--all", why="rightful")
+    server.send_signal(signal.SIGCONT)
+    site.robot().drives()
+    assert {order["why"]: order.get("lifted", {}).get("by") for order in desk("list", "--history")
+            } == {"in good time": None, "too late": "relay relay-0", "rightful": None}
+
+
+def test_a_hold_stands_if_the_archive_has_its_givers_later_revocation_first(site):
+    desk = Desk(site)
+    site.issue("former", "operator")
+    assert desk.run("hold", "--all", "--why", "in good time", key="former.key").returncode == 0
+    site.keys("revoke", "former")
+    site.archive()
+    serve(site)
+    assert says(site, "relay-0", "Install the newest keyring")
+    desk("lift", desk.give("limit", 0.3, "--all"))
+    assert len(desk.ids()) == 1
+
+
 def test_a_restored_lone_relay_lifts_nothing_until_it_has_a_servers_list(site):
     desk, server = Desk(site), serve(site)
     site.issue("former", "operator")

@@ -4,8 +4,10 @@ import shutil
 import signal
 
 from .basics import LEASH, free_port, need, run, wait_for
+from .models import Kserve, slow, steady
 from .network import Proxy
 from .orders import kill, serve
+from .site import SMALL
 
 
 class Office:
@@ -57,6 +59,13 @@ class Office:
             site.start_relay(i)
         serve(site)
         need(wait_for(lambda: "nav/1" in site.status().stdout, 20), f"{name} has no server")
+
+    def share_a_server(self):
+        """It reaches the sites by the same lines as the office."""
+        self.keys("issue", "region", "zone", "--role", "pool")
+        self.hub.write("zone.toml", f'key = "zone.key"\nhttp = "127.0.0.1:{free_port()}"\n[model]\n'
+                                    f'url = "{Kserve(slow(0.05, steady(0.5))).url}"\n{SMALL}')
+        return self.hub.spawn("zone", LEASH, "server", "zone.toml")
 
     def cut(self, name, is_cut=True):
         for line in self.sites[name].lines:

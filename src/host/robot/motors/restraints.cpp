@@ -56,6 +56,13 @@ Result<Note> read_numbered(io::Disk& disk, const std::string& file) {
   return read_note(disk, file).map(Note::from_file);
 }
 
+// One follows from the other. If nothing tells, only the log's folder is taken for an old backup.
+bool are_related(const Note& first, const Note& spare) {
+  if (first.series() != spare.series()) return false;
+  return first.number > spare.number ? first.follows_from(spare).value_or(false)
+                                     : spare.follows_from(first).value_or(true);
+}
+
 std::string draft_of(const std::string& file) { return file + ".new"; }
 
 Result<std::unique_ptr<io::File>> make_draft(io::Disk& disk, const std::string& file) {
@@ -217,21 +224,23 @@ Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
 Result<std::string> Restraints::open_note(const std::string& file) {
   Result<Note> note = read_numbered(first_.disk, file);
   // With no spare the disk may be new, and a backup of the old one may hold any number.
-  std::uint64_t last = Note::begin_series(entropy());
+  Note last{.number = Note::begin_series(entropy())};
   // The spare is written first, so it is the later, unless it was restored or could not be written.
   if (may_have(spare_at_start_.get(), file)) {
     Result<Note> spare = read_numbered(*spare_at_start_, file);
     const Note first = note.value_or(Note());
     // An older release wrote no number. A text that could not have had one is damaged.
     const bool is_numbered = spare && spare->number != 0;
-    const bool unrelated = is_numbered && first.number != 0 && spare->series() != first.series();
+    const bool unrelated = is_numbered && first.number != 0 && !are_related(first, *spare);
     const bool is_older =
         spare && !unrelated && spare->number < first.number && spare->to_file() != spare->text;
     const bool in_doubt = (!spare || !note || spare->text != note->text) &&
                           (unrelated || may_have(&first_.disk, kSpareIsBehind));
-    if (is_numbered && !unrelated) last = std::max(first.number, spare->number);
+    if (is_numbered && !unrelated) last = std::ranges::max(first, *spare, {}, &Note::number);
     if (!is_older) note = in_doubt ? fail("its two copies differ") : std::move(spare);
   }
+  last.text.clear();
+  last.begin_boot(static_cast<std::uint32_t>(entropy()));
   const std::lock_guard lock(flags_mutex_);
   last_numbers_.try_emplace(file, last);
   return TRY(std::move(note)).text;
@@ -239,7 +248,8 @@ Result<std::string> Restraints::open_note(const std::string& file) {
 
 void Restraints::set_note(const std::string& file, std::string text) {
   const std::lock_guard lock(flags_mutex_);
-  if (notes_[file].text != text) notes_[file] = {std::move(text), ++last_numbers_[file]};
+  Note& last = last_numbers_[file];
+  if (notes_[file].text != text) notes_[file] = {std::move(text), ++last.number, last.boots};
   changed_.ring();
 }
 

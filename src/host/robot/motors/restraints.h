@@ -182,7 +182,7 @@ class Restraints {
   orders::Set listed_{0};  // What `list_` was made from.
   std::deque<Flag> flags_;
   Notes notes_;
-  std::map<std::string, std::uint64_t> last_numbers_;  // Of the notes, by their files.
+  Notes last_numbers_;  // With no texts.
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(); }};
   Doorbell changed_{loop_, [this] { save(); }};

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Two relays are restored from the time before a third joined, while that third has the hold."""
+"""Two relays are restored from the time before a third joined, while that third has the hold.
+Only in the control does the new server list the third."""
 import json
 import time
 
@@ -34,8 +35,6 @@ desk("lift", desk.give("limit", 0.3, "--all"))  # The site has its operator and 
 backup = back_up()
 for i in 2, 0, 1:
     restart(i, two, three)
-if CONTROL:
-    backup = back_up()
 hold = desk("hold", "--all", "--why", "works")
 time.sleep(3)
 kill(*site.relays)
@@ -43,6 +42,8 @@ for file, content in backup.items():
     file.write_bytes(content)
 for i in 0, 1:
     site.start_relay(i)
+if not CONTROL:
+    site.dialled = site.dialled[:2]
 serve(site)
 robot, start = site.robot(), now()
 time.sleep(8)
