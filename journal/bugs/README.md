@@ -217,6 +217,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A restored lone relay kept a revoked operator's hold](restored-lone-relay-takes-revoked-keys.md) | open |
 | [A restored master issued a key that its node refused](restored-master-issues-refused-key.md) | open |
 | [A cut keyring of 0.1.0 readmitted a revoked node, on a relay with no notes](cut-keyring-without-notes.md) | fixed |
 | [A failed `issue` counted as a new key](failed-issue-counts-as-new-key.md) | fixed |
@@ -565,6 +566,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A lone relay behind a router waited for itself](keyrings-outer-address-fails-orders.md) | open |
+| [A site that missed a hold got it only from a watcher with a key](cut-off-site-needs-a-watcher.md) | open |
+| [Relays that were restored from before a third joined steered through its hold](restore-from-before-third-relay-steers.md) | open |
+| [The hold of an earlier release's key for one site reached every site](old-site-keys-hold-reaches-region.md) | open |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
 | [A ROS pin that a new config had ended came back](ended-pin-returns-over-config.md) | fixed |
 | [A ROS robot's waits were called a local stop](missing-stop-node-is-called-a-local-stop.md) | fixed |
@@ -599,11 +604,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A hold that was latched in an outage or a pause never arrived](outage-loses-latched-hold-for-good.md) | fixed |
 | [A hold that was lifted during a pause stood for good](lost-false-leaves-hold-for-good.md) | fixed |
 | [A hold that was sent just after DDS restarted was lost](hold-lost-as-dds-restarts.md) | fixed |
+| [A hold took seconds on an overloaded relay](overload-delays-hold.md) | fixed |
 | [A hold waited for ten syncs, so a crash a second later lifted it](hold-waits-many-syncs.md) | fixed |
 | [A kill could lift another computer's hold or limit](kill-lifts-other-computers-hold.md) | fixed |
 | [A large book of orders could not cross a thin line](many-orders-block-a-hold.md) | fixed |
+| [A large book of orders never came back over a thin line](large-book-handed-back-in-one-burst.md) | fixed |
 | [A late camera took a robot too far into a held area](late-camera-overruns-area-margin.md) | fixed |
 | [A late word or a slow ping skewed what the bridge knew of a computer's clock](slow-word-skews-computers-lead.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [A later backup undid a pin that was set after a restore](later-backup-undoes-new-pin.md) | fixed |
 | [A lease on the robot's computer hid a lost true](local-lease-hides-lost-true.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A leased stop node that does not latch stays missed after a pause](volatile-lease-never-counts-again.md) | fixed |
 | [A lift missed a robot that had moved, or a site that was renamed](forced-lift-misses-moved-robot.md) | fixed |
@@ -764,7 +772,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
 | [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
+| [The history called an order lifted while a site still had it](history-calls-standing-order-lifted.md) | fixed |
 | [The watcher carried a revoked key's hold](watcher-carries-revoked-keys-hold.md) | fixed |
+| [The watcher carried a revoked key's hold once its owner had a new key](watcher-carries-replaced-keys-hold.md) | fixed |
 | [The watcher freed a new site that lacked an older release's hold](watcher-frees-new-site-under-old-hold.md) | fixed |
 | [The watcher took 3 s for each order](watcher-takes-three-seconds-an-order.md) | fixed |
 | [Two sites that returned together held no robot](two-returning-sites-hold-nobody.md) | fixed |

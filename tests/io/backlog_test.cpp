@@ -77,6 +77,18 @@ TEST_F(Backlogs, HellosWaitForSpareTimeAndAreShedOnceStale) {
   EXPECT_EQ(backlog.shed_packets(), 1U);
 }
 
+TEST_F(Backlogs, OnlyAnOperatorsHelloOvertakesFrames) {
+  for (const wire::Role role : {wire::Role::kRobot, wire::Role::kOperator}) {
+    for (std::uint16_t port = 1; port <= 100; ++port) {
+      std::string hello;
+      Dtls::dial(derive_key(random_secret(), {"node", role}), hello);
+      backlog.take({{.port = port}, hello, hello.size()});
+      backlog.keep();
+    }
+    EXPECT_EQ(delivered.size(), role == wire::Role::kOperator ? 100 : 0);
+  }
+}
+
 TEST_F(Backlogs, HoldBoundedBytes) {
   for (std::size_t i = 0; i < 3 * Backlog::kMaxBytes / 60'000; ++i) arrive(1, 'A', 60'000);
   backlog.serve(1s);

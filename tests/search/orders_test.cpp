@@ -44,6 +44,23 @@ TEST(OrderedFleet, BrakesWithinATenthOfASecondAndDrivesOnOnceLifted) {
   }
 }
 
+TEST(OrderedFleet, IsHeldWhileItsRelayShedsHandshakes) {
+  const sim::Simulated run(R"(
+    warmup_s = 0
+    duration_s = 5
+    limits.expire_after_ms = 1500
+    relays = {count = 1, cpu_factor = 60}
+    robots = {count = 100, frame_kb = 4}
+    servers = {count = 50}
+    orders = [{at_s = 3, verb = "hold"}])");
+  bool any_drove = false;
+  for (int robot = 0; robot < 100; ++robot) {
+    any_drove |= drove(run, robot, 2500ms, 3s);
+    EXPECT_FALSE(drove(run, robot, 3500ms, 5s));
+  }
+  EXPECT_TRUE(any_drove);
+}
+
 TEST(OrderedFleet, StaysHeldByWhicheverKindOfNodeKeepsItsDisk) {
   for (const std::string_view keeper : {"relays:0", "pool", "pickers"}) {
     std::string text = kOrderedFleet;

@@ -9,14 +9,16 @@ namespace {
 bool is_piece(const Arrival& arrival) { return arrival.packet_bytes >= kMaxPacketBytes; }
 
 // A dialler soon gives up on a hello and sends another. Answering those that have waited would keep
-// a busy relay busy, and bring no link up.
-bool is_hello(const Arrival& arrival) { return kind_of(arrival.bytes) == PacketKind::kHello; }
+// a busy relay busy, and bring no link up. But an operator may bring a hold.
+bool is_nodes_hello(const Arrival& arrival) {
+  return kind_of(arrival.bytes) == PacketKind::kHello && !is_operators(hello_nonce(arrival.bytes));
+}
 
 }  // namespace
 
 void Backlog::take(const Arrival& arrival) {
   if (arrival.bytes.empty()) return;
-  const bool urgent = !is_piece(arrival) && !is_hello(arrival);
+  const bool urgent = !is_piece(arrival) && !is_nodes_hello(arrival);
   if (urgent && (empty() || packets_waiting_from(arrival.from) <= kMaxOvertaken)) {
     return deliver_(arrival);
   }
@@ -57,7 +59,7 @@ void Backlog::pop() {
 void Backlog::shed() {
   for (; !empty(); pop()) {
     const Arrival& oldest = waiting_.front().arrival;
-    if (is_piece(oldest) || is_hello(oldest)) {
+    if (is_piece(oldest) || is_nodes_hello(oldest)) {
       shed_packets_ += oldest.packets();
     } else {
       deliver_(oldest);

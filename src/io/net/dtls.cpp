@@ -176,11 +176,16 @@ Dtls::Dtls() : ssl_(SSL_new(Hooks::context())) {
 Dtls::~Dtls() { SSL_free(ssl_); }
 
 std::unique_ptr<Dtls> Dtls::dial(const NodeKey& key, std::string& out) {
-  std::unique_ptr<Dtls> dtls(new Dtls);
-  dtls->key_ = std::make_unique<NodeKey>(key);
-  SSL_set_connect_state(dtls->ssl_);
-  dtls->take_reply({}, out);
-  return dtls;
+  // OpenSSL draws the nonce itself.
+  while (true) {
+    std::unique_ptr<Dtls> dtls(new Dtls);
+    dtls->key_ = std::make_unique<NodeKey>(key);
+    SSL_set_connect_state(dtls->ssl_);
+    out.clear();
+    dtls->take_reply({}, out);
+    const bool is_operator = key.claim.identity.role == wire::Role::kOperator;
+    if (out.empty() || is_operators(hello_nonce(out)) == is_operator) return dtls;
+  }
 }
 
 std::unique_ptr<Dtls> Dtls::listen(const std::string& relay_name) {

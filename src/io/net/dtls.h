@@ -37,6 +37,9 @@ std::string_view hello_nonce(std::string_view hello);
 // Whether both ends mark that handshake's packets. A relay keeps nothing before the cookie, and a
 // network may clear marks, so one bit of the nonce says it.
 inline bool is_expedited(std::string_view nonce) { return (nonce.back() & 1) != 0; }
+// An operator's hello says so by four more bits, and an overloaded relay then answers it first.
+// That proves nothing: one in 16 of an earlier release's hellos has them too.
+inline bool is_operators(std::string_view nonce) { return (nonce.back() & 0xf0) == 0; }
 
 // What a kData packet says in the clear. It is proved only once the packet opens.
 struct RecordId {
