@@ -462,9 +462,12 @@ def test_one_order_holds_every_site_and_names_one_that_it_misses(make_region):
         "all robots (not known at york)"]
     for relay in range(len(region.sites["york"].relays)):
         region.sites["york"].start_relay(relay)
+    assert wait_for(lambda: missed["id"] in str(york.do("robot.restraints()")), 20)
     order("lift", local["id"])
+    assert stands(york)
+    assert [one["whom"] for one in region.status()["orders"]] == ["all robots"]
+    order("lift", missed["id"])
     york.drives()
-    assert [one["whom"] for one in region.status()["orders"]] == ["all robots, but NOT at york"]
 
 
 def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there(make_region):
@@ -488,6 +491,7 @@ def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there
     hold = order("hold", "--all", "--why", "recall", "--wait", exit=5)
     assert "does NOT reach york" in hold["problems"][0] and obeys(leeds, hold)
     assert region.says("orders_differ", f"leash order repeat {hold['id']}")
+    assert "all robots, but NOT at york" in [one["whom"] for one in region.status()["orders"]]
     assert region.status()["findings"][0]["level"] == "fault"
 
     region.keys("issue", "region", "desk", "watcher", "--role", "operator")
