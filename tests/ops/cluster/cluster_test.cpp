@@ -686,7 +686,9 @@ TEST_F(Cluster, ARelayTellsOfACleanExitThatNoSampleSaw) {
   robots_.emplace_back(board_, "r0", guard::Limits{}, std::vector<std::string>{"a"});
   status_after(3s);
   const RobotState& robot = steering().sampler.states().relays(0).robots().at(0);
-  EXPECT_NEAR(robot.clean_exit_ms(), (board_.now() - exited) / 1ms, 200);
+  // It signs off once it has braked.
+  EXPECT_LE(robot.clean_exit_ms(), (board_.now() - exited) / 1ms);
+  EXPECT_GE(robot.clean_exit_ms(), (board_.now() - exited - guard::kStopWithin) / 1ms);
 }
 
 TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {
