@@ -30,6 +30,15 @@ def coast(robot: str, ticks: int) -> Callable[[Run], None]:
     return doctor
 
 
+def coast_after_blinks(run: Run) -> None:
+    """Pauses that held no command back excuse nothing."""
+    for row in stop(run, "stamped:0")[:3]:
+        run.tables["faults"] += [
+            dict(run_us=str(int(row["run_us"]) + 500 + undone), fault="3", kind="pause",
+                 node="stamped:0", undone=str(undone)) for undone in (0, 1)]
+    coast("stamped:0", 2)(run)
+
+
 def arrive_late(run: Run) -> None:
     """The command left in time."""
     age_frame(run, next(row for row in run.lease if row["tick"]), 499_500)
@@ -62,6 +71,7 @@ RAMP_CASES: Cases = [
         wheels_at(run, where(run, "motors", robot="kept:2", source="watchdog")[0]), "v", 0.08)),
     (wheels.DROVE_ON, coast("kept:0", 1)),
     (wheels.DROVE_ON, coast("stamped:0", 2)),
+    (wheels.DROVE_ON, coast_after_blinks),
     (wheels.NOT_AT_REST, lambda run: put(wheels_at(run, stop(run)[17]), v=0.001)),
     (wheels.NOT_AT_REST, lambda run: put(wheels_at(run, stop(run, "stamped:0")[17]), v=0.001)),
     (wheels.LEFT_TURNING, vanish),

@@ -17,6 +17,7 @@ SPED_UP = "P3: the wheels sped up with no lease"
 NOT_AT_REST = "P3: the wheels were not at rest within 300 ms"
 LEFT_TURNING = "P3: the wheels were left turning"
 CLOCK_US = 3  # Three clocks are read in whole microseconds.
+THAW_US = 200  # A paused process runs again within this long of the pause's end.
 
 
 def check_wheels(robot: Robot) -> None:
@@ -104,11 +105,17 @@ def _check_stop(robot: Robot, planned: Motor, lease_end_us: int, last: Motor, ro
         robot.broke(DROVE_ON, row, f"{row.wheels}, {row.run_us - expiry_us} us after it")
 
 
+def _thawed_us(robot: Robot, end_us: int) -> int:
+    """A command that a pause held back shows when the process ran again."""
+    return next((row.sent_us for row in robot.motors
+                 if row.tick != NONE and 0 <= row.sent_us - end_us <= THAW_US), end_us)
+
+
 def _held_back_us(robot: Robot, planned: Motor, row: Motor) -> int:
     """A stall delays a step of the brake, and the steps after it may be short by a tick in all."""
     start = planned.sent_us - STOP_US
     stalled_us = robot.faults.delayed_us(start, row.run_us) + sum(
-        span.end - span.start
+        _thawed_us(robot, span.end) - span.start
         for span in robot.faults.during(robot.name, ("pause",), start, row.run_us))
     # A board that dies in mid-stop leaves a stamped base its last step for a tick more.
     died = robot.limits.lag_us and robot.faults.during(robot.name, DEATHS, start, row.run_us)
