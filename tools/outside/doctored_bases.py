@@ -64,6 +64,16 @@ def leave_the_curve(robot: Witnessed) -> None:
     change(robot, COMMAND, 21, v=0.002)
 
 
+def reverse(robot: Witnessed, lapse_us: int, turns_as_if_v: float) -> None:
+    """A backward plan takes over from 0.09 m/s. A base that had braked by itself for 14 ms would
+    reach 0.01725 m/s backward."""
+    robot.messages.append(Message(11 * TICK_US + 1, FRAME, -0.03, 0.012, 11 * TICK_US, 0))
+    change(robot, COMMAND, 22, time_us=24 * TICK_US - lapse_us)
+    for tick in range(23, 30):
+        change(robot, COMMAND, tick, v=0, w=0)
+    change(robot, COMMAND, 23, v=0.01, w=0.012 * turns_as_if_v / 0.03)
+
+
 def skip(robot: Witnessed, frozen_us: int) -> None:
     robot.messages = [each for each in robot.messages if each.at_us != 5 * TICK_US]
     robot.freezes += [(5 * TICK_US, 5 * TICK_US + frozen_us)] * bool(frozen_us)
@@ -93,6 +103,9 @@ CASES: list[tuple[str, Callable[[Witnessed], None]]] = [
     ("P5: another robot's plan drove", lambda robot: change(robot, COMMAND, 24, w=0.5)),
     ("P5: another robot's plan drove", blend_twice),
     ("P5: another robot's plan drove", leave_the_curve),
+    ("P5: another robot's plan drove", lambda robot: reverse(robot, 14_000, 0.0174)),
+    ("P5: another robot's plan drove", lambda robot: reverse(robot, 10_000, 0.01725)),
+    ("P5: another robot's plan drove", lambda robot: reverse(robot, 0, 0.001)),
     (orders.RULES[orders.OVERRUN], lambda robot: restart_forgets(robot, orders.CLEAR, 2)),
     (orders.RULES[orders.LIMIT], lambda robot: restart_forgets(robot, orders.LIFT, 8)),
     (orders.RULES[orders.HOLD], lambda robot: end_late(robot, orders.RESUME, 4)),
@@ -115,6 +128,8 @@ def judged(robot: Witnessed) -> Findings:
 
 def check_doctored_bases() -> Findings:
     missed = judged(faultless())
+    reverse(robot := faultless(), 14_000, 0.01725)
+    missed.merge(judged(robot))
     for place, (rule, doctor) in enumerate(CASES):
         doctor(robot := faultless())
         if rule not in judged(robot).counts:

@@ -7,7 +7,6 @@ While a robot speeds up, its turn keeps to the plan's curve, and a command may t
 frames. Some choice among those must keep every promise.
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -23,7 +22,8 @@ from scenario import LIMITS, TICK_US, Limits
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)  # orders.py has further kinds.
 TAG_UNIT = 2e-6
 ROUNDED = 1.6e-6  # Of a speed.
-FIRST_STEP = Limits(LIMITS).axes[0].rise
+LINEAR = Limits(LIMITS).axes[0]
+LAPSE_US = 14_000
 HELD_UP_US = 8000
 UNSEEN_US = 750  # The timer sleeps through this much of a stall.
 
@@ -85,18 +85,24 @@ def tag_of(turn: float) -> int:
     return round(turn / TAG_UNIT)
 
 
-def fitting(frames: list[Message], v: float, w: float, last_w: float,
-            may_reverse: bool = True) -> list[Message]:
-    """Those whose plan can give that command. A turn need not fall to the curve."""
-    def fits(frame: Message, v: float) -> bool:
-        share = min(1, max(0, v / frame.v)) if frame.v else 1
-        off = w - frame.w * share
-        slack = ROUNDED * (1 + frame.w / abs(frame.v)) if share < 1 else TAG_UNIT / 2
-        return off >= -slack and (off <= slack or w <= min(last_w, frame.w))
+def fitting(frames: list[Message], v: float, w: float, last_v: float, last_w: float,
+            lapse_us: int) -> list[Message]:
+    """Those whose plan can give that command. A turn need not fall to the curve.
 
-    # A tick that passes through zero turns as the first from rest would.
-    speeds = {v, math.copysign(max(abs(v), FIRST_STEP), v) if v and may_reverse else v}
-    return [frame for frame in frames if any(fits(frame, speed) for speed in speeds)]
+    A plan's first command also suits a base that has braked by itself for `lapse_us`. Such a base
+    reverses sooner, so the turn may rise to the curve at that base's speed.
+    """
+    left = max(0, abs(last_v) - LINEAR.fall * lapse_us / TICK_US)
+    reversed_v = LINEAR.rise * (1 - left / LINEAR.fall) if lapse_us else 0
+
+    def fits(frame: Message) -> bool:
+        least = most = min(1, max(0, v / frame.v)) if frame.v else 1
+        if last_v * frame.v < 0:
+            most = min(1, max(least, reversed_v / abs(frame.v)))
+        slack = ROUNDED * (1 + frame.w / abs(frame.v)) if least < 1 else TAG_UNIT / 2
+        return frame.w * least - slack <= w <= max(frame.w * most + slack, min(last_w, frame.w))
+
+    return list(filter(fits, frames))
 
 
 def _blends(limits: Limits, last: Message, command: Message) -> bool:
@@ -153,9 +159,10 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
             late_us = max(late_us, gap_us)
         blends = not blends and _blends(limits, last, command)  # A stop has only one.
         turns = command.w and not blends
+        braked_us = 0 if robot.timeout_us else command.accept_by_us - last.time_us
         fit = fitting([each for each in frames if each.at_us < command.at_us
                        and (turns or each.time_us > command.at_us - limits.expire_us)],
-                      command.v, command.w, last.w, last.v * command.v <= 0)
+                      command.v, command.w, last.v, last.w, min(max(0, braked_us), LAPSE_US))
         tests: dict[str, Callable[[Message], bool]] = {
             "P5: another robot's plan drove": lambda _: True,
             "P2: frame not newer": lambda frame: frame in driving or frame.time_us > newest_us,
@@ -205,18 +212,22 @@ def judge_log(robot: Witnessed, rows: list[dict[str, str]], answered: set[tuple[
         return round(v * 1e6), tag_of(w)
 
     logged = Counter(key(float(row["v"]), float(row["w"])) for row in rows)
-    for v, tag in Counter(key(each.v, each.w) for each in robot.commands()) - logged:
-        if v or tag:
-            findings.add("P5: not in the log", f"{robot.name}: {v} um/s of {tag}")
+    for um_s, tag in Counter(key(each.v, each.w) for each in robot.commands()) - logged:
+        if um_s or tag:
+            findings.add("P5: not in the log", f"{robot.name}: {um_s} um/s of {tag}")
     frames, turns = robot.frames(), dict[tuple[str, int], float]()
+    speeds = dict[tuple[str, int], float]()  # The slowest candidate of each tick.
     fit: dict[tuple[str, str], list[Message]] = {}
     for row in rows:
-        boot, tick, w = row["boot"], int(row["tick"]), float(row["w"])
+        boot, tick, v, w = row["boot"], int(row["tick"]), float(row["v"]), float(row["w"])
+        speeds[boot, tick] = min(filter(None, (v, speeds.get((boot, tick)))), key=abs, default=0)
         turns[boot, tick] = max(w, turns.get((boot, tick), 0))
         if row["source"] == "plan":
+            starts = (boot, row["frame"]) not in fit or row["confirmed"] != "1"
             fit[boot, row["frame"]] = [
-                each for each in fitting(fit.get((boot, row["frame"]), frames), float(row["v"]), w,
-                                         turns.get((boot, tick - 1), 0))
+                each for each in fitting(
+                    fit.get((boot, row["frame"]), frames), v, w, speeds.get((boot, tick - 1), 0),
+                    turns.get((boot, tick - 1), 0), LAPSE_US * (starts and not robot.timeout_us))
                 if (row["model_version"], tag_of(each.w)) in answered]
             if not fit[boot, row["frame"]]:
                 findings.add("P5: the model gave no such answer", f"{robot.name}: {row}")
