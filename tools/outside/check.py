@@ -21,7 +21,9 @@ As real processes, each fleet on cores of its own:
   orders    the same, under limits, holds, a runaway base, restarts and a held-up thread
   python    the same, on the Python module, with an interpreter that is often busy
   models    the same, on models that spoil their batches, reload, or keep history
-  history   two sites, with keepers, ROS, two radios and an archive, under random orders and faults
+  loads     the same, on models that name their load, and begin to mix up batches after their proof
+  history   two sites, with keepers, ROS, VDA 5050, batches, two radios and an archive, under
+            random orders and faults
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
   drawn-run the first tenth of the drawn fleets
@@ -69,8 +71,8 @@ DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
             HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}
 DRAWN = ("drawn", "mixed", "stalled", "placed")
 SIMULATED = ("doctored", "commands", "released", "sim", "tenth", *DRAWN)
-REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "served",
-        "batched", "history", *(f"{kind}-run" for kind in DRAWN))
+REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "loads",
+        "served", "batched", "history", *(f"{kind}-run" for kind in DRAWN))
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")

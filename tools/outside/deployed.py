@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import socket
@@ -36,9 +37,11 @@ def free_address() -> str:
     """Free for TCP and UDP, and still so when its node restarts.
 
     The kernel gives out no port below its ephemeral range, and other checks see the claim.
+    PORTS=LOW-HIGH in the environment chooses another range.
     """
     ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    for port in range(ephemeral - 1, 1024, -1):
+    low, high = map(int, os.environ.get("PORTS", f"1025-{ephemeral - 1}").split("-"))
+    for port in range(high, low - 1, -1):
         claim = socket.socket(socket.AF_UNIX)
         with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagram:
             try:
@@ -50,7 +53,11 @@ def free_address() -> str:
                 continue
         claim.detach()  # It lasts as long as this process.
         return f"127.0.0.1:{port}"
-    raise RuntimeError(f"no port below {ephemeral} is free")
+    raise RuntimeError(f"no port from {low} to {high} is free")
+
+
+def free_port() -> str:
+    return free_address().partition(":")[2]
 
 
 class Processes:
@@ -85,7 +92,7 @@ class Site(Processes):
         self.leash.must("keys", "init", self.keyring)
         self.issue("gpu-1", "server", scratch / "server.key")
         self.issue("picker-1", "robot", scratch / "robot/robot.key")
-        self.port = free_address().partition(":")[2]
+        self.port = free_port()
         first, etc = self.addresses["relay-a"], scratch / "prefix/share/leash/etc"
         both = '", "'.join(self.addresses.values())
         for name, address in self.addresses.items():

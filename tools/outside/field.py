@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from deployed import Processes, build, free_address, install
+from deployed import Processes, build, free_address, free_port, install
 from findings import Findings
 from orders import ORDERS, judge_orders
 from program import Leash, comes_true
@@ -28,7 +28,10 @@ RELAYS = ("a", "b", "c")
 TURNS = dict(max_turn_accel=400, turn_brake=400)
 # Each server is named for its model, which field_model.py describes.
 SERVERS = {"good": (16, 1), "wild": (6, 1), "history": (2, 1), "first-row": (1, 8),
-           "five-rows": (1, 8), "reloads": (1, 8)}  # Slots and max_batch.
+           "five-rows": (1, 8), "reloads": (1, 8), "shifts": (1, 8),
+           "trades": (1, 8)}  # Slots and max_batch.
+UNCHANGEABLE = ("reloads",)  # These models name neither request nor load.
+BATCHING = ("five-rows", "shifts", "trades")  # These are sound at first, or in small batches.
 Step = tuple[float, Callable[[], object]]
 
 
@@ -49,7 +52,8 @@ FLEETS = {
     "orders": [Kind(1, timeout_ms=ms, orders=name) for name in ORDERS for ms in (0, 40)],
     "python": [Kind(6, python=True), Kind(3, python=True, timeout_ms=40)],
     "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
-               Kind(8, "reloads")]}
+               Kind(8, "reloads")],
+    "loads": [Kind(12, "shifts"), Kind(12, "trades")]}
 
 
 class Field(Processes):
@@ -63,8 +67,8 @@ class Field(Processes):
         cores = sorted(os.sched_getaffinity(0))[-4:]
         for core in cores:
             self.start(f"timer-{core}", "taskset", "-c", str(core), HERE / "witness.py", "timer")
-        self.start("base", HERE / "witness.py", "base")
-        self.start("model", "/usr/bin/python3", HERE / "field_model.py")
+        self.start("base", HERE / "witness.py", "base", free_port())
+        self.start("model", "/usr/bin/python3", HERE / "field_model.py", free_port())
         comes_true(lambda: self.said("base") and self.said("model"))
         self.port, url = int(self.said("base")), self.said("model").split()[0]
 
@@ -77,7 +81,8 @@ class Field(Processes):
         for name in {"good"} | {kind.model for kind in kinds}:
             self.add(name, "server", f"slots = {SERVERS[name][0]}", "[model]",
                      f"url = '{url}{name}'", f"max_batch = {SERVERS[name][1]}",
-                     "image = { width = 16, height = 16 }", "cannot_name = ['request', 'load']")
+                     "image = { width = 16, height = 16 }",
+                     *["cannot_name = ['request', 'load']"] * (name in UNCHANGEABLE))
         for index, kind in enumerate(kind for kind in kinds for _ in range(kind.count)):
             self.add_robot(index, kind, cores[index % len(cores)])
 
@@ -182,7 +187,14 @@ class Field(Processes):
                 Message(int(at), int(kind), float(v), float(w), int(time_us), int(accept_by)))
         notes = [line.split() for line in self.said("model").split("\n")[1:-1]]
         answered = {(version, tag_of(float(turn))) for version, turn, _ in notes}
-        seen["batched"] = sum(rows != "1" for _, _, rows in notes)
+        # A server's trials hold made-up frames, or repeat real ones.
+        first = {tag_of(float(turn)): (version, rows) for version, turn, rows in reversed(notes)}
+        tags = {tag_of(frame.w) for robot in robots for frame in robot.frames()}
+        batched = Counter(first[tag][0] for tag in tags & first.keys() if first[tag][1] != "1")
+        seen["batched"] = batched.total()
+        for name in self.commands.keys() & BATCHING:
+            if batched[name] < 50:
+                findings.add("field: too few batches to judge", f"{name}: {batched[name]} frames")
         for name, robot in self.robots.items():
             robot.stalls = [(int(due), int(woke)) for due, woke in map(
                 str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]

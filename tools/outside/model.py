@@ -28,14 +28,15 @@ NUMBER_UNIT = 2 ** -20  # Of the last step's turn rate, which no lease of 1,500 
 PAST_THE_TIMEOUT_S = 10.5
 STATE_BYTES = 20
 FAULTS = {"": 940, "stalled": 15, "dropped": 10, "short": 15, "reordered": 20}
+UNCHANGEABLE = ("s2", "s3")  # Their servers excuse the request and the load.
 
 
 class Model:
     def __init__(self, notes: TextIO, seed: int, batched: bool) -> None:
         self.notes, self.rng, self.batched = notes, random.Random(seed), batched
-        self.numbered = 0
+        self.numbered, self.load = 0, random.randrange(1 << 31)
 
-    async def infer(self, server: str, prompts: list[str], states: bytes, echoes: bool,
+    async def infer(self, server: str, prompts: list[str], states: bytes,
                     abandoned: Callable[[], bool]) -> list[tuple[int, list[float]]]:
         """Each row's place in the call and its steps; none if the model drops the connection.
 
@@ -49,8 +50,9 @@ class Model:
         if self.batched:
             if len(prompts) > 1 and answers[0][1]:  # A server's own trials name no goal.
                 fault = self.rng.choices(list(FAULTS), list(FAULTS.values()))[0]
-            if fault == "reordered" and not (echoes and server == "s0"):
-                fault = ""  # Only an echo can show it, and it ends that server's batches.
+            # It ends a server's batches. The echo shows it at s0, and only the known row at s1.
+            if fault == "reordered" and server not in ("s0", "s1"):
+                fault = ""
             work_s = 1.5 if fault == "stalled" else 0.07 + 0.008 * len(prompts)
         await asyncio.sleep(work_s * self.rng.uniform(1, 1.2))
         for row, (_, seen) in enumerate(answers):
@@ -68,15 +70,17 @@ class Model:
         server = socket.path.strip("/")
 
         async def answer(inputs: dict[str, Any]) -> None:
-            ids = inputs.get("request_id") if self.batched else None
             rows = await self.infer(
                 server, inputs["prompt"] if self.batched else [inputs["prompt"]],
-                inputs["observation/state"][b"data"], bool(ids), lambda: not socket.open)
+                inputs["observation/state"][b"data"], lambda: not socket.open)
             if not rows:
                 socket.transport.abort()
                 return
             values = [value for _, steps in rows for value in steps]
-            echo: dict[str, Any] = dict(request_id=[ids[row] for row, _ in rows]) if ids else {}
+            ids = inputs["request_id"]
+            echo = {} if server in UNCHANGEABLE else dict(
+                request_id=[ids[row] for row, _ in rows] if self.batched else ids,
+                load_id=self.load)
             with contextlib.suppress(ConnectionClosed):
                 await socket.send(msgpack.packb({**echo, "model_version": server, "actions": {
                     b"__ndarray__": True, b"dtype": "<f4", b"shape": self.shape(len(rows)),
@@ -103,13 +107,17 @@ class Model:
                         size = tensor["parameters"]["binary_data_size"]
                         inputs[tensor["name"]], at = body[at:at + size], at + size
                     rows = await self.infer(call[1], list(texts(inputs["prompt"])),
-                                            inputs["observation/state"], False,
+                                            inputs["observation/state"],
                                             lambda: reader.at_eof() or writer.is_closing())
                     if not rows:
                         return
-                    reply = json.dumps(dict(id=request["id"], model_version=call[1], outputs=[dict(
-                        name="actions", datatype="FP32", shape=self.shape(len(rows)),
-                        data=[value for _, steps in rows for value in steps])])).encode()
+                    outputs = [dict(name="actions", datatype="FP32", shape=self.shape(len(rows)),
+                                    data=[value for _, steps in rows for value in steps])]
+                    if call[1] not in UNCHANGEABLE:
+                        outputs.append(dict(name="load_id", datatype="INT64", shape=[len(rows)],
+                                            data=[self.load] * len(rows)))
+                    reply = json.dumps(dict(id=request["id"], model_version=call[1],
+                                            outputs=outputs)).encode()
                 writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(reply) + reply)
 
 
@@ -137,10 +145,11 @@ def texts(tensor: bytes) -> Iterator[str]:
         tensor = tensor[end:]
 
 
-async def serve(model: Model) -> None:
+async def serve(model: Model, ports: list[int]) -> None:
     listen = websockets.serve  # type: ignore[attr-defined]
-    async with (listen(model.openpi, "127.0.0.1", 0, max_size=None, ping_interval=None) as openpi,
-                await asyncio.start_server(model.kserve, "127.0.0.1", 0) as kserve):
+    async with (listen(model.openpi, "127.0.0.1", ports[0], max_size=None,
+                       ping_interval=None) as openpi,
+                await asyncio.start_server(model.kserve, "127.0.0.1", ports[1]) as kserve):
         print("ws://%s:%d/" % next(iter(openpi.sockets)).getsockname(),
               "http://%s:%d/v2/models/" % kserve.sockets[0].getsockname(), flush=True)
         await kserve.serve_forever()
@@ -152,5 +161,6 @@ if __name__ == "__main__":
     parser.add_argument("notes", type=Path, help="gets a line of JSON for each frame")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--batched", action="store_true", help="take batches, and spoil a few")
+    parser.add_argument("--ports", type=int, nargs=2, default=[0, 0], metavar=("OPENPI", "KSERVE"))
     options = parser.parse_args()
-    asyncio.run(serve(Model(options.notes.open("w"), options.seed, options.batched)))
+    asyncio.run(serve(Model(options.notes.open("w"), options.seed, options.batched), options.ports))

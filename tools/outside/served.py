@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+from deployed import free_port
 from draw import toml_tables
 from faults import ENDINGS
 from findings import Findings
@@ -28,15 +29,18 @@ def served_fleet(scratch: Path, seed: int, batched: bool) -> Iterator[Path]:
     count, robots, rounds = (8, 100, 4) if batched else (60, 120, 1)
     said = scratch / "model.txt"
     with started(said, "/usr/bin/python3", Path(__file__).with_name("model.py"), scratch / NOTES,
-                 "--seed", str(seed), *["--batched"] * batched) as model:
+                 "--seed", str(seed), "--ports", free_port(), free_port(),
+                 *["--batched"] * batched) as model:
         comes_true(lambda: said.read_text() or model.poll() is not None)
         if not said.read_text().startswith("ws://"):
             raise RuntimeError(f"the model did not start: {said.read_text()}")
         urls, rng = said.read_text().split(), random.Random(seed)
         servers: list[Table] = [
             dict(name=f"s{each}", count=1, slots=rng.choice([1, 1, 3]), model_version=f"s{each}",
-                 model_url=f"{urls[each % 2]}s{each}", cannot_name=["request", "load"])
+                 model_url=f"{urls[each % 2]}s{each}")
             for each in range(count)]
+        for server in servers[2:4]:  # model.py names no more to these than its protocol demands.
+            server.update(cannot_name=["request", "load"])
         for server in servers if batched else ():
             server.update(slots=1, batch=rng.choice([4, 16]))
         faults: list[Table] = [

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """The witnesses of a deployed fleet, each in a process of its own. Times are CLOCK_BOOTTIME.
 
-  base   prints its UDP port, and then each message with the time at which the kernel had it.
-         It also listens on the Unix socket @leash-base-PORT, for a base that only knows a timeout
+  base   listens on the UDP port that follows. It prints that, and then each message with the time
+         at which the kernel had it. It also listens on the Unix socket @leash-base-PORT, for a base
+         that only knows a timeout
   timer  prints each time that this core woke it late: when it was due, and when it woke
 
 Example: taskset -c 2 tools/outside/witness.py timer
@@ -33,7 +34,7 @@ def base() -> None:
     for port in udp, unix:
         port.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         port.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
-    udp.bind(("127.0.0.1", 0))
+    udp.bind(("127.0.0.1", int(sys.argv[2])))
     unix.bind(f"\0leash-base-{udp.getsockname()[1]}")
     print(udp.getsockname()[1], flush=True)
     while True:
