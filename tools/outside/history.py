@@ -21,6 +21,7 @@ from deployed import install
 from doctored_history import check_doctored_history
 from findings import Findings
 from history_archive import Shelves
+from history_dispatch import Dispatcher
 from history_judge import judge_history
 from history_record import (FLEET, LIMITS, RELAYS, ROBOTS, ROS, SERVERS, SITES, SPARED, Event,
                             Record)
@@ -38,6 +39,7 @@ class History:
         self.lock, self.calm, self.over = threading.Lock(), threading.Event(), threading.Event()
         self.busy: set[str] = set()
         self.shelves = Shelves(self.folder)
+        self.dispatcher = Dispatcher(region, self.event, self.now)
 
     def now(self) -> float:
         return (now_us() - self.region.began_us) / 1e6
@@ -231,10 +233,11 @@ class History:
             partial(self.fail, [each for each in SERVERS if SERVERS[each].sites], 24),
             partial(self.fail, [*robots, f"{ROS}.stop", "leeds-tug.base"], 8),
             partial(self.fail, ["archive"], 20), self.black_out, self.linger,
+            partial(self.fail, ["broker"], 40), partial(self.dispatcher.route, self.calm),
             *(partial(self.silence_radio, each) for each in FLEET if ROBOTS[each].radios > 1)]
         watchers: list[Callable[[random.Random], None]] = [
             self.look, self.list_orders, self.take_stock]
-        with ThreadPoolExecutor(len(troubles + watchers)) as pool:
+        with ThreadPoolExecutor(len(troubles + watchers) + 1) as pool:
             actors = [pool.submit(repeat, act, self.calm if act in troubles else self.over, role)
                       for role, act in enumerate(troubles + watchers)]
             try:
@@ -242,6 +245,7 @@ class History:
                 self.calm.set()
                 for actor in actors[:len(troubles)]:
                     actor.result(timeout=60)
+                actors.append(pool.submit(self.dispatcher.route, self.over))
                 time.sleep(2)
                 self.install_keyring()
                 time.sleep(CALM_S)

@@ -13,16 +13,17 @@ from findings import Findings
 from history_archive import disk_lost, judge_archive
 from history_orders import (EXPIRY_S, STOP_S, Restraint, judge_lists, judge_restraints,
                             restraints_in)
-from history_record import FLEET, ROBOTS, ROS, SERVERS, SITES, SPEED, Answer, Record, Span
+from history_quorum import STEP_S, steered
+from history_record import FLEET, ROBOTS, ROS, SERVERS, SPEED, Answer, Record, Span
 from history_status import judge_status
+from history_vda import judge_routes, restraints_by_manager
 from tables import small_table
 
 ACCEL, BRAKE, TURN_BRAKE = 1.5, 4, 400
-RENEWAL_S = 0.04
+TICK_S, RENEWAL_S = 0.02, 0.04
 BACK_S = 5
 ROS_BACK_S = BACK_S + 6  # The bridge first waits for every node.
 RADIO_GAP_S = 1  # A robot that had to dial again would stand for longer.
-STEP_S = 0.1
 
 
 def judge_wheels(record: Record, machine: str, findings: Findings) -> Counter[str]:
@@ -32,17 +33,23 @@ def judge_wheels(record: Record, machine: str, findings: Findings) -> Counter[st
               for answer in record.plans(machine, float(row["v"]), float(row["w"]))
               if SERVERS[answer.server][:2] == (row["server"], row["model_version"])}
     wheels, plans, lost = record.wheels[machine], set[Answer](), disk_lost(record, machine)
-    newest, planned = 0.0, Span(0, 0, 0, 0, 0, 0)
+    newest, changed, planned = 0.0, 0.0, Span(0, 0, 0, 0, 0, 0)
     for last, span in pairwise(wheels):
         def expect(rule: str, kept: object) -> None:
             if not kept:
                 findings.add(rule, f"{machine}: {span} after {last}, for {newest}")
 
         expect("P4: too fast", 0 <= span.v <= SPEED + 1e-6)
-        # A ROS base's times are those at which it read its commands. A keeper restarts at rest.
-        rate = (span.v - last.v) / (span.began - last.ended + 0.001)
-        expect("P4: too sudden", -BRAKE <= rate <= ACCEL or machine == ROS
-               or f"{machine}.base" in record.struck(last.ended, span.began))
+        if machine == ROS:  # Its spans are commands. A step does not count from a renewal.
+            rate = (span.v - last.v) / (min(span.began - changed + 0.001, TICK_S) + 1e-6)
+            changed = span.began if span.v != last.v else changed
+            rested = last.v <= BRAKE * (span.began - last.ended)
+            expect("P4: a ROS command was too sudden",
+                   -BRAKE <= rate <= ACCEL or rested and span.v <= ACCEL * TICK_S + 1e-6)
+        else:  # A keeper restarts at rest.
+            rate = (span.v - last.v) / (span.began - last.ended + 0.001)
+            expect("P4: too sudden", -BRAKE <= rate <= ACCEL
+                   or f"{machine}.base" in record.struck(last.ended, span.began))
         answers = record.drivers(machine, span)
         if not answers or answers[0].captured < newest:
             # A blend, or a renewal of one, has what a short brake left of the last plan's speeds.
@@ -63,7 +70,7 @@ def judge_wheels(record: Record, machine: str, findings: Findings) -> Counter[st
         plans.update(answers)
     if (len(plans) > 50) != (machine in FLEET) or plans and machine not in FLEET:
         findings.add("sites: a stray drove, or a robot hardly did", f"{machine}: {len(plans)}")
-    return Counter(plans=len(plans))
+    return Counter(plans=len(plans), batched=sum(plan.rows > 1 for plan in plans))
 
 
 def may_stand(record: Record, restraints: list[Restraint], machine: str, at: float) -> bool:
@@ -72,9 +79,7 @@ def may_stand(record: Record, restraints: list[Restraint], machine: str, at: flo
               if each.machine == machine and each.asked - STEP_S < at < each.lifted]
     versions = {server.version for name, server in SERVERS.items()
                 if site in server.sites and name not in struck}
-    # A relay that returns may have to wait for the orders of one that has not.
     return (any(name.partition(".")[0] == machine for name in struck) or not versions
-            or set(SITES[site]) <= struck
             or any(each.verb in ("hold", "stop") or each.verb == "model"
                    and each.value not in versions for each in orders))
 
@@ -82,12 +87,13 @@ def may_stand(record: Record, restraints: list[Restraint], machine: str, at: flo
 def judge_recovery(record: Record, restraints: list[Restraint], machine: str,
                    findings: Findings) -> Counter[str]:
     driven = [(span.began, span.ended) for span in record.wheels[machine] if span.planned]
-    started = record.of("start")[0]["ended"]
+    started, has_relay = record.of("start")[0]["ended"], steered(record, machine)
     for (_, began), (ended, _) in pairwise([(0, started), *driven, (record.ended, 0)]):
         owed_s = 0.0
         for step in range(int((ended - began) / STEP_S)):
             at = began + step * STEP_S
-            owed_s = 0 if may_stand(record, restraints, machine, at) else owed_s + STEP_S
+            owed = int(at / STEP_S) in has_relay and not may_stand(record, restraints, machine, at)
+            owed_s = owed_s + STEP_S if owed else 0
             if owed_s > (ROS_BACK_S if machine == ROS else BACK_S):
                 findings.add("recovery: a robot stands for no reason",
                              f"{machine} from {at - owed_s:.1f} to {ended:.1f} s")
@@ -101,7 +107,8 @@ def judge_recovery(record: Record, restraints: list[Restraint], machine: str,
 
 
 def judge_history(record: Record) -> tuple[str, Findings]:
-    findings, seen, restraints = Findings(), Counter[str](), restraints_in(record)
+    findings, seen = Findings(), Counter[str]()
+    restraints = [*restraints_in(record), *restraints_by_manager(record)]
     for machine in ROBOTS:
         seen += judge_wheels(record, machine, findings)
     for machine in FLEET:
@@ -110,7 +117,9 @@ def judge_history(record: Record) -> tuple[str, Findings]:
         for answer in answers:
             if machine not in FLEET or ROBOTS[machine].site not in SERVERS[answer.server].sites:
                 findings.add("sites: a server saw another site's frame", f"{machine}: {answer}")
-    seen += judge_restraints(record, restraints, findings)
+    if seen["batched"] < 20:
+        findings.add("batches: too few drove to judge them", str(seen["batched"]))
+    seen += judge_restraints(record, restraints, findings) + judge_routes(record, findings)
     judge_lists(record, findings)
     seen += judge_status(record, restraints, findings) + judge_archive(record, findings)
     for event in record.of("fault", "end"):

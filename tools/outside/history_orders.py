@@ -7,7 +7,7 @@ from fnmatch import fnmatch
 from typing import NamedTuple
 
 from findings import Findings
-from history_record import FLEET, ROBOTS, ROS, SERVERS, SITES, Event, Record
+from history_record import FLEET, ROBOTS, ROS, SERVERS, SITES, VDA, Event, Record
 
 TRAILS_S = 0.06  # Wheels may be this far behind their commands.
 STOP_S = 0.3
@@ -31,7 +31,7 @@ class Restraint(NamedTuple):
 
 
 def _spread(record: Record, at: float) -> float:
-    """When every robot that can drive has what was made durable at this time."""
+    """When every robot that can drive has a lift that was made durable at this time."""
     for fault in record.of("fault"):
         if fault["how"] == "split" and fault["began"] < at + OBEYED_S:
             at = max(at, fault["ended"] + OBEYED_S)
@@ -56,11 +56,14 @@ def _by_operators(record: Record) -> Iterator[Restraint]:
                     fnmatch(robot.name, pattern) for pattern in choice[0].split(",")):
                 continue
             asked, (lifting, lifted) = order["began"], _lift_of(record, order)
-            promised = _spread(record, order["ended"]) if said["durable"] else math.inf
+            # No relay steers without a confirmed order, so only a running lease can outlast that.
+            promised = order["ended"] + EXPIRY_S + STOP_S if said["durable"] else math.inf
             if order["waits"] and (order["status"] == 0
                                    or f"{robot.site}/{robot.name}" in said.get("obeying", [])):
                 promised = order["ended"] + TRAILS_S
             lifted = _spread(record, lifted)
+            if flag == "--area" and machine == VDA:
+                continue
             if flag == "--area":  # A robot's x is the time.
                 enters, _, leaves, _ = map(float, choice[0].split(","))
                 asked, promised = max(asked, enters - 0.2), max(promised, enters + 0.1 + STOP_S)

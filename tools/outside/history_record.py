@@ -14,6 +14,7 @@ SPEED = 0.8
 LIMITS = (0.5, 0.3)
 ROUNDED = 3e-6
 ROS = "leeds-ros"
+VDA = "york-vda"  # A fleet manager drives it. It is outside every area, and its x is its odometer.
 SPARED = "york-picker-2"  # No fault strikes it, so that its archive is due within a minute.
 
 
@@ -35,7 +36,7 @@ ROBOTS = {f"{robot.site}-{robot.name}": robot for robot in (
     Robot("leeds", "picker-1", "leeds", 2), Robot("leeds", "picker-2", "leeds"),
     Robot("leeds", "tug", "leeds"), Robot("leeds", "ros", "leeds"),
     Robot("york", "picker-1", "york", 2), Robot("york", "picker-2", "york"),
-    Robot("york", "stray", "leeds"))}
+    Robot("york", "vda", "york"), Robot("york", "stray", "leeds"))}
 FLEET = [machine for machine, robot in ROBOTS.items() if robot.site == robot.key_of]
 SERVERS = {"own": Server("own", "nav-1", ("leeds",)), "stray": Server("stray", "nav-1", ()),
            "pod-1": Server("zone:pod-1", "nav-1", tuple(SITES)),
@@ -49,6 +50,7 @@ class Answer(NamedTuple):
     at: float
     server: str
     captured: float
+    rows: int  # Of its call.
 
 
 class Span(NamedTuple):
@@ -80,9 +82,11 @@ class Record:
             for machine in ROBOTS}
         self.ros_states = [(self._time(at), json.loads(text))
                            for at, text in self._lines(f"{ROS}.base", "state", 2)]
+        self.vda_states = [(self._time(at), json.loads(text))
+                           for at, text in self._lines("broker.manager", "state", 2)]
         self.answers = {machine: sorted(
-            Answer(float(turn), self._time(at), server, float(x)) for server in SERVERS
-            for at, robot, x, turn in self._lines(f"{server}.model", "answer", 4)
+            Answer(float(turn), self._time(at), server, float(x), int(rows)) for server in SERVERS
+            for at, robot, x, turn, rows in self._lines(f"{server}.model", "answer", 5)
             if int(robot) == index) for index, machine in enumerate(ROBOTS)}
 
     def of(self, *kinds: str) -> list[Event]:

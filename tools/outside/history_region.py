@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 
 from deployed import build
-from history_record import ROBOTS, ROS, SERVERS, SITES, SPEED
+from history_record import ROBOTS, ROS, SERVERS, SITES, SPEED, VDA
 from machines import Machines
 from program import Leash
 from witness import now_us
@@ -37,6 +37,7 @@ class Region:
         shutil.copytree(self.keyrings, folder / "archive/keyrings")
         self._configure("archive", "archive", "folder = 'logs'", "keyring = 'keyrings'",
                         "hardware = 'pretend'")
+        self._add_broker()
         self._add_machine("desk")
         self._issue("desk", "", "desk", "operator")
         self._issue("desk", "leeds", "visitor", "operator")
@@ -72,6 +73,13 @@ class Region:
         self.commands[machine] = [self.leash.path, role, config]
         return config
 
+    def _add_broker(self) -> None:
+        at, config = self._add_machine("broker"), self.folder / "broker/mosquitto.conf"
+        config.write_text(f"listener 1883 {at}\nallow_anonymous true\nuser root\n")
+        self.commands["broker"] = ["/usr/sbin/mosquitto", "-c", config]
+        self.commands["broker.manager"] = ["/usr/bin/python3", HERE / "history/manager.py", at,
+                                           ROBOTS[VDA].name]
+
     def _add_site(self, site: str) -> None:
         keyring = self.keyrings / f"{site}.toml"
         self.relays[site] = [f"{self._add_machine(relay)}:7300" for relay in SITES[site]]
@@ -94,7 +102,8 @@ class Region:
                      f"relays = {self.relays['york' if machine == 'stray' else 'leeds']}"]
         self.commands[f"{machine}.model"] = ["/usr/bin/python3", HERE / "history/model.py",
                                              str(index), SERVERS[machine].version, str(SPEED)]
-        self._configure(machine, "server", *lines, "slots = 8", "[model]",
+        slots = max(1, len(SERVERS[machine].sites))  # So few that frames must share calls.
+        self._configure(machine, "server", *lines, f"slots = {slots}", "[model]", "max_batch = 8",
                         "url = 'ws://127.0.0.1:8000'", "image = { width = 16, height = 16 }")
 
     def _add_robot(self, index: int, machine: str) -> None:
@@ -104,9 +113,14 @@ class Region:
         base = (["base_timeout_ms = 50", "[ros]", "cmd_vel_timeout_ms = 40", "base_limiter = true",
                  "discovery = 'loopback'", "image_stamp_lag_ms = 0"] if machine == ROS else
                 ["[keeper]", "udp = '127.0.0.1:7000'"])
+        if machine == VDA:
+            base += ["[vda5050]", f"broker = 'mqtt://{self.machines.addresses['broker'][0]}'",
+                     "map_id = 'floor'", f"instruction = 'robot {index} to {{x}}'",
+                     "length_m = 0.8", "width_m = 0.5", "height_m = 1"]
         config = self._configure(
             machine, "robot", f"key = '{robot.name}.key'", f"relays = {self.relays[robot.site]}",
-            "hardware = 'pretend'", *["interfaces = ['net0', 'net1']"] * (robot.radios > 1),
+            "hardware = 'pretend'", "pose_on_map = true",
+            *["interfaces = ['net0', 'net1']"] * (robot.radios > 1),
             "[log]", "folder = 'log'", "images_mb = 0",
             f"archive = '{self.machines.addresses['archive'][0]}:7310'",
             "[limits]", "max_turn_accel = 400", "turn_brake = 400", *base)
@@ -126,4 +140,4 @@ class Region:
         else:
             self.commands[f"{machine}.base"] = ["chrt", "-f", "45", programs / "keeper"]
             self.commands[machine] = [*python, HERE / "history/robot.py", config,
-                                      str(self.began_us), f"robot {index}"]
+                                      str(self.began_us), str(index), *["vda"] * (machine == VDA)]

@@ -1,6 +1,9 @@
-"""A robot on a keeper. The x of each frame's state is its time, in seconds since BEGAN_US.
+"""A robot on a keeper. A frame's x is its time, in seconds since BEGAN_US. Its y is INDEX / 100.
 
-  robot.py CONFIG BEGAN_US INSTRUCTION
+  robot.py CONFIG BEGAN_US INDEX [vda]
+
+A fleet manager's robot drives along a line 100 m further north. Its x is how far the keeper says
+that the wheels have rolled, and the frame's time takes the speed's place.
 """
 
 import signal
@@ -10,10 +13,17 @@ import time
 import leash
 from pretend import take_picture
 
+began, index, managed = int(sys.argv[2]) / 1e6, int(sys.argv[3]), "vda" in sys.argv[4:]
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 with leash.Robot(sys.argv[1], leash.keeper_base()) as robot:
-    robot.set_task(sys.argv[3])
+    if not managed:
+        robot.set_task(f"robot {index}")
+    rolled, captured = 0.0, leash.now()
     while True:
         time.sleep(0.06)
-        captured = leash.now()
-        robot.add_frame(captured, take_picture(), [captured - int(sys.argv[2]) / 1e6, 0, 0, 0, 0])
+        last, captured = captured, leash.now()
+        if wheels := robot.odometry():
+            rolled += wheels.linear_m_s * min(captured - last, 0.1)  # It stood through a freeze.
+        robot.add_frame(captured, take_picture(),
+                        [rolled, 100 + index / 100, 0, captured - began, 0] if managed else
+                        [captured - began, index / 100, 0, 0, 0])

@@ -1,17 +1,23 @@
 // The nodes of a ROS 2 robot. Times are CLOCK_BOOTTIME, in microseconds.
 //
 //   ros-node base BEGAN_US JPEG INSTRUCTION   a camera, and a controller that reads stamps. It
-//   prints
-//                                             each command as keeper.c does, and each leash/state
+//                                             prints each leash/state, and each command as keeper.c
+//                                             does, from the time at which the kernel had it
 //   ros-node stop | hold | limit              publishes each number that it reads from its input.
 //                                             The stop node repeats that at 10 Hz
 #include <dds/dds.h>
+#include <linux/sockios.h>
 #include <math.h>
 #include <poll.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "messages.h"
 
@@ -59,9 +65,46 @@ static bool take(dds_entity_t reader, void* message) {
   return false;
 }
 
+static _Thread_local long arrived_us;
+
+// DDS calls this in place of libc's, and then calls the listener on the same thread.
+ssize_t recvmsg(int socket, struct msghdr* message, int flags) {
+  const ssize_t size = syscall(SYS_recvmsg, socket, message, flags);
+  struct timeval at;
+  if (size > 0 && ioctl(socket, SIOCGSTAMP, &at) == 0) {
+    arrived_us = at.tv_sec * 1000000 + at.tv_usec - wall_lead_us();
+  }
+  return size;
+}
+
+static struct Held {
+  double v, w;
+  long since_us, until_us;
+} held;
+static pthread_mutex_t held_lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void on_commands(dds_entity_t reader, void* unused) {
+  static _Thread_local geometry_msgs_msg_dds__TwistStamped_ command;
+  pthread_mutex_lock(&held_lock);
+  while (take(reader, &command)) {
+    const long at_us = arrived_us ? arrived_us : now_us();
+    const long stamp_us = command.head.sec * 1000000L + command.head.nanosec / 1000;
+    if (held.since_us < held.until_us) {
+      printf("wheels %ld %ld %f %f %f %f\n", held.since_us,
+             at_us < held.until_us ? at_us : held.until_us, held.v, held.w, held.v, held.w);
+    }
+    held = (struct Held){command.speeds.linear[0], command.speeds.angular[2], at_us,
+                         stamp_us - wall_lead_us() + kTimeoutUs};
+  }
+  pthread_mutex_unlock(&held_lock);
+}
+
 static void be_base(long began_us, const char* picture, char* instruction) {
-  const dds_entity_t commands =
-      join(dds_create_reader, "rt/cmd_vel", &geometry_msgs_msg_dds__TwistStamped__desc, false);
+  dds_listener_t* listener = dds_create_listener(NULL);
+  dds_lset_data_available(listener, on_commands);
+  dds_set_listener(
+      join(dds_create_reader, "rt/cmd_vel", &geometry_msgs_msg_dds__TwistStamped__desc, false),
+      listener);
   const dds_entity_t states =
       join(dds_create_reader, "rt/leash/state", &std_msgs_msg_dds__String__desc, true);
   const dds_entity_t odometry =
@@ -70,40 +113,27 @@ static void be_base(long began_us, const char* picture, char* instruction) {
                                    &sensor_msgs_msg_dds__CompressedImage__desc, false);
   dds_write(join(dds_create_writer, "rt/leash/instruction", &std_msgs_msg_dds__String__desc, true),
             &(std_msgs_msg_dds__String_){instruction});
-  const dds_entity_t waitset = dds_create_waitset(participant);
-  dds_waitset_attach(waitset, dds_create_readcondition(commands, DDS_ANY_STATE), 0);
+  const double y = atoi(strchr(instruction, ' ')) / 100.0;
   static uint8_t jpeg[4096];
   const uint32_t size = fread(jpeg, 1, sizeof jpeg, fopen(picture, "rb"));
 
-  geometry_msgs_msg_dds__TwistStamped_ command = {0};
   std_msgs_msg_dds__String_ state = {0};
-  double v = 0, w = 0;
-  long since_us = 0, until_us = 0, due_us = 0, announced_us = 0, shot_us = 0;
+  long due_us = 0, announced_us = 0, shot_us = 0;
   for (;;) {
-    dds_waitset_wait(waitset, NULL, 0, DDS_MSECS(2));
+    usleep(2000);
     while (take(states, &state)) printf("state %ld %s\n", now_us(), state.data);
-    while (take(commands, &command)) {
-      const long at_us = now_us();
-      if (since_us < until_us) {
-        printf("wheels %ld %ld %f %f %f %f\n", since_us, at_us < until_us ? at_us : until_us, v, w,
-               v, w);
-      }
-      since_us = at_us;
-      until_us =
-          command.head.sec * 1000000L + command.head.nanosec / 1000 - wall_lead_us() + kTimeoutUs;
-      v = command.speeds.linear[0];
-      w = command.speeds.angular[2];
-    }
     const long at_us = now_us();
     if (at_us < due_us) continue;
     due_us = at_us + kStepUs;
 
     // As in robot.py, x is the frame's time. The readings on both sides of a frame must carry it.
     const long frame_us = (at_us + kFrameUs / 2) / kFrameUs * kFrameUs;
-    const double lapsed_s = fmax(0, (at_us - until_us) / 1e6);
+    pthread_mutex_lock(&held_lock);
+    const double v = held.v, w = held.w, lapsed_s = fmax(0, (at_us - held.until_us) / 1e6);
+    pthread_mutex_unlock(&held_lock);
     dds_write(odometry, &(nav_msgs_msg_dds__Odometry_){.head = header(at_us),
                                                        .child_frame_id = "",
-                                                       .position = {(frame_us - began_us) / 1e6},
+                                                       .position = {(frame_us - began_us) / 1e6, y},
                                                        .orientation = {0, 0, 0, 1},
                                                        .speeds = {{fmax(0, v - kBrake * lapsed_s)},
                                                                   {0, 0, lapsed_s ? 0 : w}}});
