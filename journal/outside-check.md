@@ -409,3 +409,52 @@ Each of these had been changed after a failing run.
 | `relays:steering` leaves out a relay with one stray robot | Kept. `relays:steering:0` then strikes a full relay, which is harsher. Faults of all `relays` still cover the loss of every one |
 | A site with one slot pleads fully for a second at any distance | Right. The test follows a documented change, and still holds the old rule for a third slot |
 | A killed robot's clip was compared with the archive's only up to the words "cut short" | Too lax. The test now compares the bytes too |
+
+## One check, and its two faults
+
+A model tester had written a second checker, the *witness*, which ran deployed fleets on all four kinds of base and read the logs' bytes. It is not kept.
+This check already judged those bases, and also runs in simulation, across sites and with 400 robots. It lacked batches as they are by default,
+VDA 5050, the relays' quorum, and P4 at a ROS base. Unlike the witness, it still makes no faults of a keeper's line, and does not time a deployed robot's syncs.
+
+| failure | ruling | mend |
+| --- | --- | --- |
+| P1, in stalled fleet 47020 | The judge's. A pause of 2,773 µs held a command back by 2,941, since a paused process wakes up to 200 µs late | A pause lasts until the command that shows the waking. One that held no command back gains nothing |
+| P5, in `field`, as a robot reversed | The judge's. A plan's first command [also suits a base that has braked](../docs/ticks.md#margins-in-a-schedule), which reverses sooner. The judge knew only the two ends of that range | The turn is bounded by the lapse, and gets no room without one. A fleet that reversed at each frame had 196 such findings, and the same record now has none |
+| `history`: the ROS robot stood under every area's hold | The check's. On ROS, odometry is no position unless the config says so | `pose_on_map = true` |
+| `field`: a robot stood for the last 8 s | The check's. Its 14 robots took turns on 16 slots, and the log said so | The pool is ample. The rule is the same |
+
+`history` had let a partition put off a confirmed order. No relay now steers without one, so the wheels must obey within a lease and a stop.
+
+### Commands that reached stamped bases too close together
+
+On b9fe3438 the witness saw 133 such pairs with no stall, and 550 near one. It took each time in the subscriber, which can itself be late.
+A late reading makes the next command seem early. So two new runs noted both that time and the kernel's for each packet, with 877 freezes of robots.
+
+| time | steps that came over 1 ms too soon, of 9,227 |
+| --- | --- |
+| the subscriber's | 99, by up to 15 ms |
+| the kernel's | 0 |
+
+So the bridge sent in time. The old records have no kernel times, so for them this is an inference. A real controller reads late too, and only
+[its limiter](../docs/promises.md#a-base-that-reads-stamps) then keeps the wheels within P4. `history` now judges ROS commands by the kernel's times, with no excuse.
+
+### The witness's allowances
+
+The cases are of 1,067,383 commands on b9fe3438. Each ruling is against the five promises as they were first asked for, without the manual's terms.
+
+| what passed | cases | ruling |
+| --- | --- | --- |
+| A frame over 500 ms old, under a raised expiry | 28,818 | **Not borne.** Such a robot does not keep the first promise. Its operator chose that, and the default needs no allowance |
+| A missed tick after a stall of over 12 ms | 2,815 | Borne from 20 ms on, since a frozen computer runs nothing. **Not borne** below that, where Leash had put the tick off. Two of 243 new cases were such. Aimed freezes of 16 ms cost a tick 9 times in 23 |
+| A missed tick after several stalls in one stop | 2 | **Not borne.** The stop's 300 ms and the rates cannot both be kept otherwise. It is a known issue |
+| A missed tick while a keeper's line failed | 393 | Borne. The loop ran, and the keeper braked by itself |
+| A command that is only a candidate after a crash | 1,602 | Borne for a plan's commands, which were durable with their labels before they were sent. **Not borne** for an early brake, which is logged afterwards. It is a known issue |
+| A late command that is only a candidate | 1,158 | Borne. It is logged, and only the base knows whether it was applied |
+| Zeros after a crash's last record | 4,403 | **Not borne** to the letter: no record confirms them, and they are part of that known issue. They move nothing, and have no frame or model |
+| A logged zero that DDS lost or delayed | 18 | Borne. Each applied command is logged, and the base was at rest or braking by itself |
+| An eased stop, a blend, a run-out, a shortened step | 6,633 | Borne. The promise is rest within 300 ms, which was judged apart |
+| A shortened step under a stop, hold or limit | 24 | Borne. A whole step would have broken the envelope |
+| Pairs too close at a stamped base | 683 | Not needed: see above |
+| A keeper's `accept_by` that was put off | 21,308 | Borne. Each plan's age was judged as the keeper took it |
+| `list` left an order out, and warned | 1 | Outside the five. A relay that has not caught up now makes `list` exit with 5 |
+| A robot that was cut off with a relay drove under a confirmed hold | 8 | Outside the five, and withdrawn. By default such a relay no longer steers |
