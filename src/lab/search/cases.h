@@ -43,11 +43,13 @@ constexpr std::string_view name_of(Property property) {
 // A scenario file, in parts that can be left out.
 struct Trial {
   std::string fleet;
-  std::vector<std::string> faults;
-  // A fleet on a full radio or a far pool can still collapse and stay so: see journal/places.md.
-  bool must_recover = true;
+  std::vector<std::string> faults;  // And orders.
 
+  // Of a file whose faults and orders are its last tables.
+  static Trial from_text(const std::string& text);
   [[nodiscard]] std::string text() const;
+  // It keeps the orders.
+  [[nodiscard]] Trial without_faults() const;
 };
 
 // Every fault ends, and the fleet then has time enough to show that it recovers.

@@ -13,7 +13,6 @@ class OrderDraw : private Dice {
  public:
   explicit OrderDraw(std::uint64_t seed) : Dice("orders", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = 32\n", seed);
-    trial_.must_recover = false;
     draw_fleet();
     for (int count = scattered(1, 5); count > 0; --count) draw_order();
     for (int count = scattered(1, 10); count > 0; --count) draw_fault();

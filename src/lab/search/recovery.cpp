@@ -34,6 +34,10 @@ Duration aftermath(const lab::Scenario& scenario, const lab::Fault& fault) {
     }
     return longest;
   }
+  // A robot's card looks for another cell for that long, even if its own is soon back.
+  if (fault.kind == lab::FaultKind::kRadioDown)
+    return std::max(0us, scenario.radios[fault.medium].rejoin - fault.lasts.value_or(0s));
+  if (fault.kind == lab::FaultKind::kLineRate) return scenario.places[fault.medium].line_queue;
   return fault.delay.value_or(0s) + fault.jitter.value_or(0s);
 }
 
@@ -44,6 +48,9 @@ Duration last_fault_ends(const lab::Scenario& scenario, const records::HostRecor
   }
   for (const auto& [fault, step, hold] : scenario.ambushes) {
     last = std::max(last, fault.at + fault.lasts.value_or(0s) + hold);
+  }
+  for (const lab::Order& order : scenario.orders) {
+    last = std::max(last, scenario.nodes[order.giver].start_at + order.lasts.value_or(0s));
   }
   // A node that was drained starts again only once it has exited.
   for (const records::Life& life : host.lives) {
@@ -80,12 +87,20 @@ double robots_sustained(const lab::Scenario& scenario) {
 struct Robot {
   Duration first_driven = Duration::max();
   Duration wants_until{};
+  // After some plan, at any time in the run, the next was kEachRecoversWithin in coming.
+  bool took_turns = false;
+
+  [[nodiscard]] bool stood_until(Duration time) const {
+    return wants_until >= time && first_driven > time;
+  }
 
   Robot(const records::RobotRecords& records, Duration calm_from) {
+    std::optional<Duration> waits_from;
     for (const records::Motor& motor : records.motors) {
-      if (motor.at >= calm_from && motor.source == records::Source::kPlan && !motor.discarded) {
-        first_driven = std::min(first_driven, motor.at);
-      }
+      const bool driven = motor.source == records::Source::kPlan && !motor.discarded;
+      if (driven && motor.at >= calm_from) first_driven = std::min(first_driven, motor.at);
+      took_turns |= waits_from && motor.at > *waits_from + kEachRecoversWithin;
+      if (driven || (waits_from && motor.trip == 0)) waits_from = motor.at;
     }
     for (const records::Trip& trip : records.trips) {
       // The next trip may begin at the instant at which the last one ends.
@@ -95,27 +110,63 @@ struct Robot {
   }
 };
 
+bool may_stay_held(const lab::Scenario& scenario, lab::NodeIndex robot) {
+  return std::ranges::any_of(scenario.orders, [&](const lab::Order& order) {
+    return order.verb == lab::Order::Verb::kHold && !order.lasts && order.target.contains(robot);
+  });
+}
+
+// How the robots of one run fared from `calm_from` on.
+struct Fared {
+  Duration calm_from;
+  std::vector<Robot> robots;
+
+  static Result<Fared> in(const audit::Run& run, Duration calm_from) {
+    const lab::Scenario& scenario = run.scenario();
+    Fared fared{calm_from};
+    for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+      fared.robots.emplace_back(TRY(run.reader().read(scenario.nodes[robot].name)), calm_from);
+      if (!may_stay_held(scenario, robot)) continue;
+      fared.robots.back().wants_until = {};
+      fared.robots.back().took_turns = false;
+    }
+    return fared;
+  }
+
+  [[nodiscard]] Duration soon() const { return calm_from + kFleetRecoversWithin; }
+  [[nodiscard]] auto wanting() const {
+    return std::ranges::count_if(robots, [&](auto& robot) { return robot.wants_until >= soon(); });
+  }
+  [[nodiscard]] auto driven() const {
+    return std::ranges::count_if(robots, [&](auto& robot) { return robot.first_driven <= soon(); });
+  }
+};
+
 // Empty if both of these hold. Within kFleetRecoversWithin, plans drive at least half as many
 // robots as want to move and the pool can keep going. If the pool can keep all going, then within
 // kEachRecoversWithin plans drive every robot that wants to move.
-std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& robots,
-                      Duration calm_from) {
-  const double sustained = robots_sustained(scenario);
-  const Duration soon = calm_from + kFleetRecoversWithin;
-  const auto wanting =
-      std::ranges::count_if(robots, [&](const Robot& robot) { return robot.wants_until >= soon; });
-  const auto driven =
-      std::ranges::count_if(robots, [&](const Robot& robot) { return robot.first_driven <= soon; });
-  if (static_cast<double>(driven) < std::min(static_cast<double>(wanting), sustained) / 2) {
+//
+// Given a `healthy` run, it asks for no more than that run did.
+std::string shortfall(const lab::Scenario& scenario, const Fared& fared,
+                      const Fared* healthy = nullptr) {
+  const auto& [calm_from, robots] = fared;
+  const double by_pool = robots_sustained(scenario);
+  const double sustained =
+      healthy != nullptr ? std::min(by_pool, static_cast<double>(healthy->driven())) : by_pool;
+  if (2 * static_cast<double>(fared.driven()) <
+      std::min(static_cast<double>(fared.wanting()), sustained)) {
     return fmt::format(
         "slow recovery: the last fault ended at {:.3f} s, and within {} s plans drove {} robots; "
         "{} wanted to move, and the pool can keep {:.1f} going",
-        to_seconds(calm_from), to_seconds(kFleetRecoversWithin), driven, wanting, sustained);
+        to_seconds(calm_from), to_seconds(kFleetRecoversWithin), fared.driven(), fared.wanting(),
+        sustained);
   }
-  if (sustained < static_cast<double>(robots.size())) return "";
+  if (by_pool < static_cast<double>(robots.size())) return "";
+  if (healthy != nullptr && std::ranges::any_of(healthy->robots, &Robot::took_turns)) return "";
   const Duration later = calm_from + kEachRecoversWithin;
   for (lab::NodeIndex robot = 0; robot < robots.size(); ++robot) {
-    if (robots[robot].wants_until >= later && robots[robot].first_driven > later) {
+    if (robots[robot].stood_until(later) &&
+        (healthy == nullptr || !healthy->robots[robot].stood_until(later))) {
       return fmt::format(
           "left behind: the last fault ended at {:.3f} s, and no plan drove {} within {} s",
           to_seconds(calm_from), scenario.nodes[robot].name, to_seconds(kEachRecoversWithin));
@@ -125,19 +176,15 @@ std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& r
 }
 
 // Empty if there is none.
-Result<std::string> failure_in_records(const std::filesystem::path& dir, bool must_recover) {
-  const audit::Run run = TRY(audit::Run::open({dir}));
+Result<std::string> broken_rule(const audit::Run& run) {
   const lab::Scenario& scenario = run.scenario();
   const records::HostRecords& host = run.reader().hosts().front();
   if (std::string failure = TRY(judge_orders(run)); !failure.empty()) return failure;
-  const Duration calm_from = last_fault_ends(scenario, host);
-  std::vector<Robot> robots;
   for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
     const records::RobotRecords records = TRY(run.reader().read(scenario.nodes[robot].name));
     if (auto failure = misconduct(scenario, robot, records, host)) return *failure;
-    robots.emplace_back(records, calm_from);
   }
-  return must_recover ? shortfall(scenario, robots, calm_from) : "";
+  return "";
 }
 
 Trial lasting(Trial trial, Duration duration) {
@@ -156,18 +203,31 @@ double final_fresh_share(const audit::Report& report) {
 Result<Verdict> judge_recovery(const Trial& drawn, const std::filesystem::path& dir) {
   const lab::Scenario scenario = TRY(lab::parse_scenario(drawn.text()));
   const Duration calm = last_fault_ends(scenario, {});
-  const bool ends_too_soon = drawn.must_recover && calm + kEachRecoversWithin > scenario.end();
+  const bool ends_too_soon = calm + kEachRecoversWithin > scenario.end();
   const Trial trial = ends_too_soon ? lasting(drawn, calm + 2 * kEachRecoversWithin) : drawn;
   Verdict verdict;
   const audit::Report report = TRY(verdict.run(trial.text(), dir));
   if (!verdict.failure.empty()) return verdict;
-  verdict.failure = TRY(failure_in_records(dir, trial.must_recover));
-  if (!trial.must_recover) return verdict;
+  const audit::Run run = TRY(audit::Run::open({dir}));
+  verdict.failure = TRY(broken_rule(run));
+  if (!verdict.failure.empty()) return verdict;
+  const Fared fared = TRY(Fared::in(run, last_fault_ends(scenario, run.reader().hosts().front())));
+  verdict.failure = shortfall(scenario, fared);
   const double fresh_share = final_fresh_share(report);
-  if (!verdict.failure.empty() || fresh_share >= kLeastOfHealthyPace) return verdict;
-  // Compares the end of the run with the same fleet's pace when it has had no faults.
-  const double healthy = final_fresh_share(TRY(Verdict().run(trial.fleet, dir / "healthy")));
-  if (fresh_share >= kLeastOfHealthyPace * healthy) return verdict;
+  // Radios, distance and orders can hold a fleet below what its pool could keep going.
+  const bool only_pool_limits = !scenario.has_media() && scenario.orders.empty();
+  if (verdict.failure.empty() ? fresh_share >= kLeastOfHealthyPace : only_pool_limits)
+    return verdict;
+
+  const std::filesystem::path healthy_dir = dir / "healthy";
+  const double healthy =
+      final_fresh_share(TRY(Verdict().run(trial.without_faults().text(), healthy_dir)));
+  if (!verdict.failure.empty()) {
+    const audit::Run healthy_run = TRY(audit::Run::open({healthy_dir}));
+    const Fared unharmed = TRY(Fared::in(healthy_run, fared.calm_from));
+    verdict.failure = shortfall(scenario, fared, &unharmed);
+  }
+  if (!verdict.failure.empty() || fresh_share >= kLeastOfHealthyPace * healthy) return verdict;
   verdict.failure = fmt::format(
       "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with no "
       "faults",

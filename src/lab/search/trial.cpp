@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <sstream>
 #include <string_view>
 
 #include "lab/scenario/fault.h"
@@ -59,7 +60,6 @@ class Draw : private Dice {
   void draw_landscape(std::uint64_t seed) {
     const int relays = Dice("relays", seed).one_of({1, 2, 3, 4, 7});
     trial_.fleet += landscape_.emplace(seed, relays).text();
-    trial_.must_recover = false;
     if (landscape_->has_places()) relays_.push_back({"relays", relays});
   }
 
@@ -401,6 +401,24 @@ class Draw : private Dice {
 };
 
 }  // namespace
+
+Trial Trial::from_text(const std::string& text) {
+  Trial trial;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line == "[[faults]]" || line == "[[orders]]") trial.faults.emplace_back();
+    (trial.faults.empty() ? trial.fleet : trial.faults.back()) += line + '\n';
+  }
+  return trial;
+}
+
+Trial Trial::without_faults() const {
+  Trial trial = *this;
+  std::erase_if(trial.faults, [](const std::string& part) {
+    return part.find("[[orders]]") == std::string::npos;
+  });
+  return trial;
+}
 
 std::string Trial::text() const {
   std::string text = fleet;
