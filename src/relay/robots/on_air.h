@@ -32,6 +32,10 @@ struct OnAir {
   double least_at_s = 0;
   std::optional<Asked> asked;
 
+  void lift_ration() {
+    duty = 1;
+    calls_each_s = INFINITY;
+  }
   // The share of its turn's slots that it can use. With fewer frames, smaller batches pay.
   [[nodiscard]] double claimed() const { return std::min(1.0, 2 * duty); }
 };

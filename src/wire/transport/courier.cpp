@@ -21,6 +21,8 @@ constexpr Duration kFirstRoundTrip = 50ms;
 constexpr Duration kProbeSlack = 5ms;
 constexpr int kMostProbeDoublings = 4;
 constexpr Duration kLongestProbeGap = 200ms;
+// No plan could come over a longer one. So it is a spell, and must not time what follows it.
+constexpr Duration kLongestUsefulRoundTrip = 500ms;
 
 bool names(const Receipt& receipt, Sequence sequence) {
   const Sequence age = receipt.newest() - sequence;
@@ -73,7 +75,7 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
   const Duration sample = now - newest->sent;
   if (is_silent(now)) revived_ = now;
   unanswered_since_ = kNever;
-  note_round_trip(sample);
+  note_round_trip(std::min(sample, kLongestUsefulRoundTrip));
   const Duration patience =
       std::max(sample, round_trip_.get()) + std::max(reordering_, 2 * deviation_.get());
   const auto has_arrived = [&](const Flight& flight) { return names(receipt, flight.sequence); };
@@ -271,7 +273,7 @@ Instant Courier::probe_at() const {
       (timed ? round_trip_.get() : kFirstRoundTrip) + 4 * deviation_.get() + kProbeSlack;
   const Duration doubled = gap * (1 << std::min(probes_, kMostProbeDoublings));
   return std::max(progressed_, flights_.back().sent) +
-         std::min(doubled, std::max(gap, kLongestProbeGap));
+         std::min(doubled, std::clamp(gap, kLongestProbeGap, kLongestUsefulRoundTrip));
 }
 
 }  // namespace leash::wire

@@ -32,6 +32,7 @@ constexpr double kLineBearableS = 0.009;
 constexpr double kMostLineBearableS = 0.016;  // On one so thin that each frame takes that long.
 constexpr double kLongestBurstS = 0.015;
 constexpr int kCallsInFarShare = 100;
+constexpr double kTellingCallsEachS = 10;
 constexpr double kClocksDrift = 5e-4;
 // A frame takes so many times its forecast, since other devices have their part of the air.
 constexpr double kRealAir = 1.3;
@@ -179,7 +180,7 @@ void Lack::update(double wanted, double room) {
 
 std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
   const OnAir& air = robot.air;
-  return {{{&air.cell->air, air.frame_s}, {air.line, air.line_mbit}}};
+  return {{{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s}, {air.line, air.line_mbit}}};
 }
 
 void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
@@ -218,6 +219,7 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   Resource& cell = air.cell->air;
   cell.on_carried(air.frame_s);
   if (read_late) return;
+  cell.on_timed(air.frame_s, delay_s);
   if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
   const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
   cell.on_delay(delay_s - kRealAir * air.frame_s,
@@ -229,6 +231,7 @@ void Airtime::on_offer(const ServerLink& server) {
   if (!server.beyond_line()) return;
   const double bearable_s = std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
                                        kLineBearableS, kMostLineBearableS);
+  line_.set_telling_load(kTellingCallsEachS * far_frame_mbit_);
   line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), bearable_s);
 }
 
@@ -255,8 +258,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
     if (robot.wanting(now)) ++cell.robots_wanting;
     excuse_jam(robot);
-    air.duty = 1;
-    air.calls_each_s = INFINITY;
+    air.lift_ration();
     air.rationed = false;
     air.line_is_full = line_lack_.full.on();
     air.line_rows =
@@ -274,6 +276,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     cell->lack.update(cell->wanted, cell->air.room());
     for (const auto& [robot, cost, calls_each_s, weight] : wants[cell.get()]) {
       robot->air.rationed = cell->wanted > cell->air.room();
+      if (robot->sends_every_frame()) robot->air.lift_ration();
       of_line.push_back(
           {robot, robot->air.line_mbit, std::min(calls_each_s, robot->air.calls_each_s)});
     }

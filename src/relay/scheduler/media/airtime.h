@@ -34,7 +34,7 @@ struct Crossing {
   Resource* resource = nullptr;
   double cost = 0;
 };
-// Its radio cell, and then the line.
+// Its radio cell, and then the line. A turn costs no air if the robot sends every frame anyway.
 std::array<Crossing, 2> crossings_of(const RobotLink& robot);
 
 struct RadioCell {

@@ -60,6 +60,11 @@ constexpr double kEasedS = 2;
 // A jam that ends so soon after the cut may have been cured by it. The next try is then smaller.
 constexpr double kDrainsS = 1.5;
 constexpr double kDipRetried = 0.6;
+// So is one far under this share of the rate at which frames now cross.
+constexpr double kTriedOfRate = 0.6;
+constexpr double kQuickestCrossingS = 0.001;
+// A delay that is no queue may be jitter, and then varies by this share of itself.
+constexpr double kFloorVaries = 0.5;
 // Leisure grows while frames queue less than this, up to this share of a known capacity.
 constexpr double kLeisurelyS = 0.01;
 constexpr double kLeisureEachS = 0.5;
@@ -85,6 +90,7 @@ double Resource::room() const {
 }
 
 bool Resource::admits(double need) {
+  if (need == 0) return true;
   full_ |= booked_ > 0 && (kMustFit * need > left() || lately_ > kMostUsed * room());
   lacked_ |= full_;
   return !full_;
@@ -103,6 +109,10 @@ void Resource::on_sent(Instant now, double cost) {
 }
 
 bool Resource::backed_up(Instant now) const { return clear_at_ > now + kLongestBacklog; }
+
+void Resource::on_timed(double cost, double took_s) {
+  rates_ = {cost / std::max(took_s, kQuickestCrossingS), rates_[0]};
+}
 
 void Resource::on_carried(double cost) {
   carried_ += cost;
@@ -133,7 +143,8 @@ void Resource::correct(Instant now) {
     std::ranges::nth_element(queues_s_, middle);
     floor_s_ = std::clamp(*middle, 0.0, floor_s_);
     const double bearable_s = bearable_s_ / static_cast<double>(frames);
-    judge(used, std::max(0.0, *middle - floor_s_), bearable_s, step_s);
+    judge(used, std::max(0.0, *middle - floor_s_),
+          bearable_s + kFloorVaries * floor_s_, step_s);
     move_ceiling(*middle < -kQuickerBy * bearable_s, step_s);
   } else {
     slow_ = jams_ = 0;
@@ -143,9 +154,14 @@ void Resource::correct(Instant now) {
   lacked_ = false;
 }
 
+double Resource::worth_a_try() const {
+  const double by_rate = std::min(forecast_, kTriedOfRate * std::ranges::min(rates_));
+  return std::max(eased_, rate_misled_ ? 0 : by_rate);
+}
+
 // Where frames must be paced, a wrong try would drop most of them.
 bool Resource::is_in_dip() const {
-  return capacity_ < kDipUnder * eased_ && clear_at_ == Instant::min();
+  return capacity_ < kDipUnder * worth_a_try() && clear_at_ == Instant::min();
 }
 
 void Resource::move_ceiling(bool quicker_than_forecast, double span_s) {
@@ -162,7 +178,7 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
   leisure_ = queued_s_ + floor_s_ < kLeisurelyS
                  ? std::min(kMostLeisure, leisure_ + kLeisureEachS * span_s)
                  : leisure_ / 2;
-  const bool overflows = (booked_ + standing_) / share_ >
+  const bool overflows = booked_ >= telling_load_ && (booked_ + standing_) / share_ >
                          kOverflowsAt * std::max(used, (lately_ + standing_) / share_);
   if (overflows) floor_s_ /= 2;
   jams_ = strain > kJam ? jams_ + 1 : 0;
@@ -171,16 +187,18 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     jam_used_ = 0;
     const double ease = 1 - strain;
     if (is_in_dip()) {
-      capacity_ = eased_;
+      capacity_ = worth_a_try();
+      rate_misled_ = true;
       if (dipped_s_ < kDrainsS) eased_ *= kDipRetried;
       return;
     }
     if (!overflows) eased_ += (used - eased_) * span_s / kEasedS;
+    rate_misled_ &= lacked_;
     if (lacked_) {
       // Paced frames hardly queue until they jam, so they give no warning of the last limit.
       const bool is_near = has_forecast()
                                ? capacity_ < 2 * forecast_
-                               : clear_at_ > Instant::min() && capacity_ < kPace * slow_capacity_;
+                               : clear_at_ > Instant::min() && capacity_ < kPace * last_limit_;
       const double quick = is_near ? kQuickGainEachS : kQuickGainOfLearntEachS;
       capacity_ *= 1 + span_s * (kGainEachS * ease + quick * std::pow(ease, 8));
     } else if (capacity_ < forecast_) {
@@ -193,13 +211,13 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
   // One slow span may be a stall of this relay.
   if (slow_ == 1) slow_capacity_ = capacity_;
   if (slow_ == 1 && !limits()) return;
-  if (slow_ <= 2 || overflows) {
+  if (slow_ <= 2 || overflows || used > slow_used_) {
     slow_used_ = used;
     slow_queued_s_ = queued_s_;
   }
   const bool is_least =
       alone_ || (jams_ == 0 && booked_ > kOnlyAloneAt * room() && lately_ < kOnlyAloneAt * booked_);
-  if ((is_least || used < kLoadFallen * slow_used_) && used < kLeisurelyLoad * forecast_ &&
+  if ((is_least || used <= kLoadFallen * slow_used_) && used < kLeisurelyLoad * forecast_ &&
       queued_s_ > kDelayFallen * slow_queued_s_) {
     floor_s_ += std::exchange(queued_s_, 0);
     capacity_ = slow_capacity_;
@@ -217,6 +235,7 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     if (has_forecast() && share_ < kTellingShare)
       capacity_ = std::max(capacity_, std::min(before, forecast_));
   }
+  last_limit_ = std::min(slow_capacity_, capacity_ / kDipUnder);
   // It could never grow again from nothing.
   capacity_ = std::max(capacity_, kLeastCapacity);
 }

@@ -5,6 +5,7 @@
 // as seconds of air or Mbit. Loads and capacities are in that unit each second.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -20,6 +21,8 @@ class Resource {
   void set_share(double share) { share_ = share; }
   // Only one robot wants it. Its load cannot be cut, so no cut could show that a delay is no queue.
   void set_alone(bool alone) { alone_ = alone; }
+  // With less booked than this, it may be chance that far less crosses.
+  void set_telling_load(double load) { telling_load_ = load; }
   // Starts the count anew, with the load that no turn causes.
   void reset(double standing);
   // A turn always fits alone. Once one has been refused, no later one takes the room it waits for.
@@ -36,6 +39,8 @@ class Resource {
   [[nodiscard]] bool backed_up(Instant now) const;
 
   void on_carried(double cost);
+  // Something of that cost took so long to cross, queue and all.
+  void on_timed(double cost, double took_s);
   // Something has crossed that could bear to queue for `bearable_s`. `queued_s` is negative if it
   // took less time than its cost foretold.
   void on_delay(double queued_s, double bearable_s);
@@ -53,6 +58,7 @@ class Resource {
   [[nodiscard]] bool jammed() const { return jams_ > 0; }
 
  private:
+  [[nodiscard]] double worth_a_try() const;
   [[nodiscard]] bool is_in_dip() const;
   void move_ceiling(bool quicker_than_forecast, double span_s);
   void judge(double used, double queued_s, double bearable_s, double span_s);
@@ -62,6 +68,7 @@ class Resource {
   double ceiling_;  // That the capacity grows to.
   double share_ = 1;
   bool alone_ = false;
+  double telling_load_ = 0;
   double standing_ = 0;
   double booked_ = 0;
   bool full_ = false;
@@ -81,11 +88,14 @@ class Resource {
   double leisure_ = 0;    // Times what is booked.
   double eased_ = 0;      // The load that has crossed with no queue, in a fading mean.
   double dipped_s_ = 0;   // For which the capacity has been far under that.
+  std::array<double, 2> rates_{};  // At which the last two crossed.
+  bool rate_misled_ = false;       // It has been tried, and the room has lacked ever since.
   int jams_ = 0;          // Spans in a row in which frames queued far too long,
   int slow_ = 0;          // and too long at all.
   double slow_used_ = 0;  // Near the start of those.
   double slow_queued_s_ = 0;
   double slow_capacity_ = 0;
+  double last_limit_ = 0;
   double jam_used_ = 0;
 };
 
