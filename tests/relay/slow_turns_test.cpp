@@ -67,5 +67,12 @@ TEST_F(SlowTurns, ARobotThatMayOnlyCreepHoldsNobodyUp) {
   EXPECT_GT(creeper.pilot().tally().driven_um, 1'000'000);
 }
 
+TEST_F(SlowTurns, NorDoesOneThatIsOnlyToldTo) {
+  rig::TestRobot& creeper = add_robot("creep");
+  add_robot("creep");
+  EXPECT_LE(longest_stand_s(add_robot("go")), 15);
+  EXPECT_GT(creeper.pilot().tally().driven_um, 500'000);
+}
+
 }  // namespace
 }  // namespace leash::relay
