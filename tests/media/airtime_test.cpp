@@ -75,6 +75,20 @@ TEST(Airtime, ASiteDrivesWhatItsThinLineCarries) {
   EXPECT_GT(run.report.metres, 0.3 * 94 * 0.4 * 10);
 }
 
+TEST(Airtime, JitterOnALineDoesNotStopRobotsThatHardlyUseIt) {
+  for (const int seed : {1, 2, 3}) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 30
+      duration_s = 20
+      places = [{name = "zone", relays = 0}, {name = "site"}]
+      paths = [{between = ["site", "zone"], round_trip_ms = 20, jitter_ms = 30}]
+      robots = [{place = "site", count = 8, trip_m = [200], frame_kb = 4}]
+      servers = [{name = "near", place = "site", count = 4, median_ms = 90, tail_share = 0},
+                 {name = "far", place = "zone", count = 2, median_ms = 180, tail_share = 0}])");
+    EXPECT_GT(run.report.fresh_share, 0.85) << seed;
+  }
+}
+
 TEST(Freshness, IdleSlotsBuyMoreCallsButFillNoRadio) {
   const auto calls_each_s = [](std::string_view radios) {
     const Simulated run(fmt::format(R"(warmup_s = 15

@@ -103,6 +103,24 @@ TEST_F(Cell, IsDividedBetweenRelaysByWhatTheirRobotsWant) {
   EXPECT_EQ(air.room(), alone);
 }
 
+TEST_F(Cell, BooksARobotByItsStatedRateOnlyIfItsFramesBearThatOut) {
+  wire::Profile profile = usual_profile();
+  profile.set_frame_bytes(30'000);
+  profile.mutable_radio()->set_cell("dock");
+  profile.mutable_radio()->set_kbit_s(6'000);
+  for (const Duration takes : {2ms, 40ms}) {
+    RobotLink& robot = add_robot(profile);
+    says(robot).set_primary(1);
+    hear(robot);
+    const double stated_s = robot.air.frame_s;
+    now_ += 100ms;
+    hand_frame(robot, takes);
+    Airtime::on_frame(now_, robot);
+    hear(robot);
+    EXPECT_NEAR(robot.air.frame_s / stated_s, takes == 2ms ? 0.1 : 1, 0.02);
+  }
+}
+
 using Standby = ByHand;
 
 TEST_F(Standby, AlarmsForABurstOfDoubtsAndNotForALossyRadio) {

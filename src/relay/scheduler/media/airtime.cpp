@@ -191,7 +191,8 @@ void Lack::update(double wanted, double room) {
 
 std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
   const OnAir& air = robot.air;
-  return {{{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s}, {air.line, air.line_mbit}}};
+  return {
+      {{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s}, {air.line, air.line_mbit}}};
 }
 
 void Airtime::on_heartbeat(Instant now, RobotLink& robot) {

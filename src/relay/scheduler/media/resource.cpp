@@ -143,8 +143,7 @@ void Resource::correct(Instant now) {
     std::ranges::nth_element(queues_s_, middle);
     floor_s_ = std::clamp(*middle, 0.0, floor_s_);
     const double bearable_s = bearable_s_ / static_cast<double>(frames);
-    judge(used, std::max(0.0, *middle - floor_s_),
-          bearable_s + kFloorVaries * floor_s_, step_s);
+    judge(used, std::max(0.0, *middle - floor_s_), bearable_s + kFloorVaries * floor_s_, step_s);
     move_ceiling(*middle < -kQuickerBy * bearable_s, step_s);
   } else {
     slow_ = jams_ = 0;
@@ -178,8 +177,9 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
   leisure_ = queued_s_ + floor_s_ < kLeisurelyS
                  ? std::min(kMostLeisure, leisure_ + kLeisureEachS * span_s)
                  : leisure_ / 2;
-  const bool overflows = booked_ >= telling_load_ && (booked_ + standing_) / share_ >
-                         kOverflowsAt * std::max(used, (lately_ + standing_) / share_);
+  const bool overflows =
+      booked_ >= telling_load_ && (booked_ + standing_) / share_ >
+                                      kOverflowsAt * std::max(used, (lately_ + standing_) / share_);
   if (overflows) floor_s_ /= 2;
   jams_ = strain > kJam ? jams_ + 1 : 0;
   slow_ = strain > 1 ? slow_ + 1 : 0;

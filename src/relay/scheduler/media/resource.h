@@ -84,15 +84,15 @@ class Resource {
   bool lacked_ = false;
 
   double queued_s_ = 0;
-  double floor_s_ = 0;    // The part of the delay that less load has not shortened.
-  double leisure_ = 0;    // Times what is booked.
-  double eased_ = 0;      // The load that has crossed with no queue, in a fading mean.
-  double dipped_s_ = 0;   // For which the capacity has been far under that.
+  double floor_s_ = 0;             // The part of the delay that less load has not shortened.
+  double leisure_ = 0;             // Times what is booked.
+  double eased_ = 0;               // The load that has crossed with no queue, in a fading mean.
+  double dipped_s_ = 0;            // For which the capacity has been far under that.
   std::array<double, 2> rates_{};  // At which the last two crossed.
   bool rate_misled_ = false;       // It has been tried, and the room has lacked ever since.
-  int jams_ = 0;          // Spans in a row in which frames queued far too long,
-  int slow_ = 0;          // and too long at all.
-  double slow_used_ = 0;  // Near the start of those.
+  int jams_ = 0;                   // Spans in a row in which frames queued far too long,
+  int slow_ = 0;                   // and too long at all.
+  double slow_used_ = 0;           // Near the start of those.
   double slow_queued_s_ = 0;
   double slow_capacity_ = 0;
   double last_limit_ = 0;
