@@ -231,7 +231,8 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   cell.on_carried(air.frame_s);
   if (read_late) return;
   cell.on_timed(air.frame_s, delay_s);
-  air.bit_s.add(std::max(delay_s, kLeastTimedS) / (8 * robot.frame_bytes()), kFramesInRate);
+  air.bit_s.add(std::max(delay_s, kLeastTimedS) / (8 * robot.frame_bytes()),
+                air.bit_s.get() > 0 ? kFramesInRate : 1);
   if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
   const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
   cell.on_delay(delay_s - kRealAir * air.frame_s,
