@@ -4,6 +4,7 @@
 #include "audit/doctor.h"
 #include "lab/search/order_judge.h"
 #include "lab/search/search.h"
+#include "log/rig/files.h"
 #include "sim/simulated.h"
 
 namespace leash::search {
@@ -101,6 +102,28 @@ TEST(OrderJudge, ALiftCountsForItsOwnTickOnlyOnceTheOperatorHasBegunIt) {
   EXPECT_EQ(with_a_plan_on(lifted, lifting->at), "");
   EXPECT_THAT(with_a_plan_on(lifted, lifting->at - 1us), testing::HasSubstr("hold ignored"));
   EXPECT_THAT(with_a_plan_on(lifted - 1, lifting->at), testing::HasSubstr("hold ignored"));
+}
+
+// A stop with no end stands in for a robot that ignores the lift.
+TEST(OrderTrial, FailsIfARobotStandsOnAfterALift) {
+  const auto failure_with = [](const std::string& more) {
+    return judge(Trial::from_text(R"(warmup_s = 0
+duration_s = 24
+limits = {expire_after_ms = 1500}
+robots = [{count = 4, frame_kb = 1, trip_m = [99]}]
+servers = [{count = 8, tail_share = 0}]
+[[orders]]
+verb = "hold"
+target = "pickers:0"
+at_s = 3
+)" + more),
+                 log::rig::ScratchFolder().path())
+        .failure;
+  };
+  const std::string stands = "[[faults]]\nkind = 'local_stop'\ntarget = 'pickers:0'\nat_s = 4\n";
+  EXPECT_EQ(failure_with(stands), "");
+  EXPECT_EQ(failure_with("for_s = 8\n"), "");
+  EXPECT_THAT(failure_with("for_s = 8\n" + stands), testing::StartsWith("left behind"));
 }
 
 TEST(OrderTrial, IsAValidScenario) {

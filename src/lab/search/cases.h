@@ -48,7 +48,7 @@ struct Trial {
   // Of a file whose faults and orders are its last tables.
   static Trial from_text(const std::string& text);
   [[nodiscard]] std::string text() const;
-  // It keeps the orders.
+  // It keeps only the orders that are never lifted.
   [[nodiscard]] Trial without_faults() const;
 };
 

@@ -415,7 +415,7 @@ Trial Trial::from_text(const std::string& text) {
 Trial Trial::without_faults() const {
   Trial trial = *this;
   std::erase_if(trial.faults, [](const std::string& part) {
-    return part.find("[[orders]]") == std::string::npos;
+    return part.find("[[orders]]") == std::string::npos || part.find("for_s") != std::string::npos;
   });
   return trial;
 }
