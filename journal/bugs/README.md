@@ -900,6 +900,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [Status misses a full radio cell if robots name no cell](unnamed-full-cell-is-missed.md) | open |
 | [A clean exit that no relay heard was called a death](farewell-unheard.md) | fixed |
 | [A dead shared replica removed a site's fault from the region's verdict](shared-loss-hides-sites-fault.md) | fixed |
 | [A dead site ranked below a site with one dead robot](dead-site-not-ranked-worst.md) | fixed |
