@@ -458,3 +458,19 @@ The cases are of 1,067,383 commands on b9fe3438. Each ruling is against the five
 | A keeper's `accept_by` that was put off | 21,308 | Borne. Each plan's age was judged as the keeper took it |
 | `list` left an order out, and warned | 1 | Outside the five. A relay that has not caught up now makes `list` exit with 5 |
 | A robot that was cut off with a relay drove under a confirmed hold | 8 | Outside the five, and withdrawn. By default such a relay no longer steers |
+
+### The real parts on cd391781
+
+They ran on five cores of a machine whose load average was mostly 10 to 40. The judge found no breach of P1 to P5. The three fleets of 400 robots and `tenth-run` did not fit.
+
+| what ran | result |
+| --- | --- |
+| three histories, with 358 faults and 8,471 plans, of which 1,886 came from batches | passed |
+| 27 scenarios, and one drawn fleet of each kind | 29 passed |
+| `deployed`, `upgrade` from 0.4.0, `orders`, `python`, `served` and `batched`; `field` on its larger pool | passed |
+| `models` and `loads`, on 76674e03 | passed |
+
+| failure | cause |
+| --- | --- |
+| `timeouts.toml`: the audit called P3 broken for a stop of 220 ms | The lab's. A robot was held up between stamping a command and handing it over, so its base took that 1.4 ms later. The audit allowed 2 µs |
+| `bad-batches.toml`: a wait of 15.15 s, against 15 | Not traced. Other checks shared its cores. A second run had 10.97 s, and the bound is the same |
