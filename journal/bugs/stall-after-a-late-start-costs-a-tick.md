@@ -1,23 +1,16 @@
-# A short stall costs a tick when a plan starts soon after a freeze
+# A short stall cost a tick when a plan started soon after a freeze
 
-Area: bases. Status: open.
+Area: bases. Status: fixed.
 
-**Found by** the outside check's stalled fleet 7074, on a base that only knows a timeout. That seed now passes by chance.
-`tests/known-bugs/run library/stall-after` shows the bug with the same limits and more stalls.
+**Found by** the outside check's stalled fleet 7074, on a base that only knows a timeout.
 
-| tick | what happened in fleet 7074 |
-| --- | --- |
-| 52 | The board froze for 38.5 ms. |
-| 53 to 56 | The brake ran 17.7 ms late, with no quarters left to shorten a step. |
-| 57 | A new plan started, after a wait of 17.3 ms. A stall of 11.8 ms then cost the tick. |
-| 58, 59 | The robot braked to rest, within P3. |
+**Showed.** After a freeze of 38.5 ms, four steps of the brake ran 17.7 ms late. A new plan started as late, and a stall of 11.8 ms then cost that tick, against P4.
 
-**Cause.** `Pacer::has_time_to_start` lets a plan start however long its first step must wait, if the frame stays fresh. So the plan
-inherits the stop's delay. In the script's fleet, a stall of 3.1 ms was enough.
+**Cause.** A late or void command took away all of the stop's quarters, so no shorter step could win the time back.
 
-**This breaks P4,** by which a stall of 12 ms costs no tick. It was first put down to the assumption about
-[stalls within one stop](../../docs/promises.md#what-they-assume). That excuses a brake that is late because P3 leaves it no room.
-But the lost tick was a new lease's first, and P3 does not need a plan to start.
+**Fix.** Only the very next step must be whole, since only that one has a command to undo. Later steps are shortened as after any stall. That costs P3 nothing: the speeds
+lie on the same line in time.
 
-**No mend was tried.** Refusing such a start would keep the delay within the stop, where the assumption applies. It would not save the tick,
-since the brake's step is as late.
+**Test.** `TimeoutBaseTest.ABrakeThatALateOrVoidWriteDelayedCatchesUpFromItsSecondStep` and `Sim.FreezesAsPlansStartOnATimeoutBaseCostNoLaterTickAndDrawNoStopOut`.
+
+**Cost.** None.

@@ -51,6 +51,11 @@ Report Pacer::begin_tick(Instant now, Timing timing) {
 bool Pacer::follow_base(Instant now, bool at_rest, Report& report) {
   const bool was_reset = lost_ && at_rest;
   if (report.froze() && (was_reset || now >= holds_until_)) fall_silent(now, report);
+  // A base that only knows a timeout may yet get a lost command, and set off from rest.
+  if (lost_ && limits_.base.only_times_out() && last_.velocity != Velocity{} && now >= rests_by_) {
+    last_ = {};
+    silent_ = false;
+  }
   const bool resumes = awaits_rest_ && at_rest && now >= rests_by_;
   if (resumes) {
     awaits_rest_ = silent_ = false;
@@ -147,7 +152,9 @@ bool Pacer::brakes_on(Velocity next, std::int32_t speed_limit_um_s) const {
 }
 
 void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
-  const int quarters = quarters_to_leave_out(lease, now);
+  // The base may lack a late or void command, and only a whole step is sure to undo that.
+  const bool is_whole = report.sent_late && !may_yet_leave();
+  const int quarters = is_whole ? 0 : quarters_to_leave_out(lease, now);
   Command next = lease.command(tick_, last_.velocity, full_brake(lease, quarters));
   if (report.started) next.eases = brakes_on(next.velocity, report.speed_limit_um_s);
   next.valid_until = valid_until(lease.running(), next.source, quarters);
@@ -255,6 +262,7 @@ Instant Pacer::send_by(const Lease& lease, const Command& next, bool starts) con
   if (next.velocity == Velocity{} || (overdue_ && next.source == Source::kBrake)) return by;
   const Duration until_rest =
       timing_.time_to_send + limits_.base.timeout + time_to_stop(limits_, next.velocity);
+  if (next.source == Source::kBrake) by = std::min(by, stop_due_ - until_rest);
   return std::min(by, rest_due(lease) - until_rest);
 }
 
@@ -282,9 +290,8 @@ void Pacer::sent(const Lease& lease, Instant left, bool lost) {
   left_in_ = sent_late_ ? std::max(grid_.tick_at(left), tick_) : tick_;
   lost_ = lost;
   unsent_ = false;
-  // A late command has used up the stop's time. But one that may be leaving just now would put the
-  // brake off by a whole step.
-  if (sent_late_) spare_quarters_ = lost ? quarters_if_lost(limits_, lease.running(), last_) : 0;
+  // A command that may be leaving just now would put the brake off by a whole step.
+  if (lost) spare_quarters_ = quarters_if_lost(limits_, lease.running(), last_);
   if (starts_between_ticks(limits_)) {
     // It bears a command that comes after it has begun to brake.
     if (!sent_late_) holds_until_ = grid_.start_of(tick_) + kCommandLife;
@@ -292,6 +299,11 @@ void Pacer::sent(const Lease& lease, Instant left, bool lost) {
     if (!sent_late_) holds_until_ = last_.valid_until;
   } else if (!sent_late_ || (!lost && left < holds_until_)) {
     holds_until_ = decided_at_ + limits_.base.timeout;
+  }
+  if (last_.source == Source::kBrake) {
+    stop_due_ = std::min(stop_due_, rest_due(lease));
+  } else if (!lost) {
+    stop_due_ = kNever;
   }
   if (awaits_rest_) return;
   const Instant lapses = limits_.base.lapses_by(left, last_.valid_until);
@@ -302,7 +314,6 @@ void Pacer::sent(const Lease& lease, Instant left, bool lost) {
 
 void Pacer::unsent() {
   sent_late_ = unsent_ = true;
-  spare_quarters_ = 0;
   left_in_ = tick_;
   beat_.note_unsent(step_);
 }

@@ -79,6 +79,7 @@ class Pacer {
   Tick left_in_ = 0;                      // The tick in which it left.
   Instant holds_until_ = Instant::min();  // The base keeps to a command at least until then,
   Instant rests_by_ = Instant::min();     // and is at rest by then if no other follows.
+  Instant stop_due_ = kNever;             // P3, for a stop that no plan has surely cut short.
   int spare_quarters_ = 0;                // That the brake may still leave out.
   bool awaits_rest_ = true;
   bool silent_ = true;

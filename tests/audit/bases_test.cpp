@@ -101,6 +101,16 @@ target = "pickers"
   EXPECT_GT(report.verdict.top_speed_um_s, 0);
 }
 
+TEST(Bases, ACommandThatMeetsBrakingWheelsStillFollowsFromItsPlan) {
+  Doctor run(kTimeout, "stamped");
+  const auto row = run.first(Source::kPlan, 0s) + 3;
+  Motor own = *row;
+  own.source = Source::kWatchdog;
+  own.velocity = own.base_before = row->base_before = {};
+  run.robot().motors.insert(row, own);
+  EXPECT_EQ(run.audit().verdict.broken[kLogged].count, 0);
+}
+
 TEST(Bases, ALimitersWheelsThatRiseAtTheBrakesRate) {
   Doctor run(kTimeout, "stamped");
   const auto row = run.first(Source::kPlan, 0s) + 1;

@@ -1099,6 +1099,63 @@ TEST_F(TimeoutBaseTest, ZeroFollowsALateCommandOnceTheBaseShouldHaveStopped) {
   EXPECT_FALSE(tick(kAtRest).awaits_rest);
 }
 
+TEST_F(TimeoutBaseTest, ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped) {
+  get_going();
+  const auto lose = [&](Instant now) {
+    const Command command = guard_.tick(now, kMoving).command.value();
+    guard_.sent(command.accept_by + 1us, true);
+    return command;
+  };
+  const Instant stopped = lose(guard_.next_tick_at()).accept_by + 300ms + 1us;
+  EXPECT_FALSE(tick(kMoving, 10ms).command);
+  EXPECT_FALSE(Guard(guard_).tick(stopped - 1us, kMoving).command);
+  EXPECT_EQ(Guard(guard_).tick(stopped, kMoving).step, 0ms);
+  EXPECT_EQ(lose(stopped).source, Source::kStop);
+  EXPECT_FALSE(tick().command) << "one is enough";
+}
+
+TEST_F(GuardTest, NoZeroFollowsALostCommandThatTheBaseWouldDiscard) {
+  get_going();
+  guard_.sent(guard_.tick(guard_.next_tick_at(), kMoving).command.value().accept_by + 1us, true);
+  EXPECT_FALSE(tick(kMoving, 1s).command);
+}
+
+TEST_F(TimeoutBaseTest, ABrakeThatALateOrVoidWriteDelayedCatchesUpFromItsSecondStep) {
+  steps_ = Steps({300'000, 0});
+  tick(kAtRest);
+  give(schedule(10));
+  run_until(next_tick() + 12);
+  for (const bool sent : {false, true}) {
+    Guard guard = guard_;
+    const Instant thaw = guard.next_tick_at() + 21ms;
+    guard.tick(guard.next_tick_at(), kMoving);
+    sent ? guard.sent(thaw) : guard.unsent();
+    EXPECT_EQ(guard.tick(thaw, kMoving).step, 20ms);
+    guard.sent(thaw);
+    EXPECT_EQ(tick_of(guard, guard.next_tick_at(), with_time(guard, 0ms)).step, 5ms) << sent;
+  }
+}
+
+TEST_F(TimeoutBaseTest, APlanWhoseFirstCommandIsLostGivesAStopNoMoreTime) {
+  get_going();
+  const Instant due = guard_.next_tick_at() + 300ms;
+  for (int ticks = 0; ticks < 3; ++ticks) tick(kStopPressed);
+  give(schedule(11));
+  for (const bool lost : {false, true}) {
+    Guard guard = guard_;
+    const Instant began = guard.next_tick_at();
+    ASSERT_TRUE(guard.tick(began, kMoving).started);
+    guard.sent(lost ? began + 20ms + 1us : began, lost);
+    for (int ticks = 0; ticks < 2; ++ticks) {
+      const Instant now = guard.next_tick_at() + 1us;
+      const Report next = guard.tick(now, kStopPressed);
+      guard.sent(now);
+      const Duration ramp = time_to_stop(limits_, next.command.value().velocity);
+      EXPECT_EQ(next.send_by, lost ? due - 12ms - 50ms - ramp : next.command.value().accept_by);
+    }
+  }
+}
+
 TEST_F(TimeoutBaseTest, NoZeroFollowsACommandThatWasNeverSent) {
   get_going();
   const auto follows = [&](bool sent) {

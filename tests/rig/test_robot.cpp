@@ -144,7 +144,7 @@ void TestRobot::tick() {
 
 void TestRobot::finish_tick(Instant now) {
   unsent_ = false;
-  loop_.send(board_);
+  if (!loop_.send(board_)) return;
   const std::optional<guard::Command>& command = loop_.report().command;
   if (command && command->source == guard::Source::kPlan && !sent_at.contains(command->tick)) {
     motors.note_unsent(*command);

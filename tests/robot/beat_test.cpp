@@ -709,8 +709,7 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
       time_ = std::max(time_, loop_->wake_at());
     } while (!loop_->decide(*this));
     time_ += stall_before_send;
-    loop_->send(*this);
-    contact_.on_report(loop_->report());
+    if (loop_->send(*this)) contact_.on_report(loop_->report());
     return loop_->report();
   }
   // To top speed from the next tick, with the slack that the loop asks for.
@@ -1131,6 +1130,24 @@ TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {
   send_takes_ = 0ms;
   EXPECT_TRUE(tick().awaits_rest);
   EXPECT_EQ(sent_.back(), std::pair(late, Velocity{}));
+}
+
+TEST_F(MotorLoopTest, APlanWhoseFirstCommandIsVoidPutsNoStopOff) {
+  const guard::Limits limits{.expire_after = 1500ms, .base = guard::timing_out(100ms)};
+  start(limits);
+  tick();
+  order_a_ramp(600'000);
+  while (tick().command.value().source != Source::kBrake) continue;
+  const guard::Command braking = tick().command.value();
+  const std::vector<std::int32_t> speeds(20, 600'000);
+  const guard::Plan plan{
+      .frame = FrameNumber{9}, .step = 100ms, .linear_um_s = speeds, .angular_urad_s = speeds};
+  loop_->take({.durable = guard::make_schedule(limits, loop_->grid(), plan, time_, braking.tick + 1,
+                                               braking.velocity)});
+  ASSERT_TRUE(tick(45ms).started);
+  const guard::Report thawed = tick();
+  EXPECT_EQ(thawed.refused, guard::Refusal::kMissedTick);
+  EXPECT_EQ(thawed.command.value().velocity, guard::brake(limits, braking.velocity, 3, 0));
 }
 
 TEST_F(MotorLoopTest, AfterAFreezeInAWriteOfTheBrakeItsNextStepComesWithinAPeriod) {

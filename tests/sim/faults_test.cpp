@@ -87,6 +87,28 @@ TEST(Sim, ALateBlendDoesNotSpeedUpABaseThatReadsStamps) {
   EXPECT_GT(run.report.metres, 5);
 }
 
+TEST(Sim, FreezesAsPlansStartOnATimeoutBaseCostNoLaterTickAndDrawNoStopOut) {
+  for (const auto& [brake, hold_ms] : {std::pair(10.3, 40), {5.0, 100}}) {
+    const Simulated run(fmt::format(R"(
+      warmup_s = 1
+      duration_s = 30
+      limits = {{max_speed = 1.03, brake = {}, max_turn_rate = 1.25, turn_brake = 5.967, )"
+                                    R"(max_accel = 6, base_timeout_ms = 90}}
+      servers = [{{count = 8, slots = 12, median_ms = 300}}]
+      robots = [{{count = 10, base = "timeout", trip_m = [2, 9], chain = true, frame_kb = 1}}]
+      [[faults]]
+      kind = "pause"
+      target = "pickers"
+      at_s = 2
+      at_step = "sending"
+      share = 0.3
+      hold_ms = {})",
+                                    brake, hold_ms));
+    EXPECT_EQ(run.report.broken_promises, 0) << hold_ms;
+    EXPECT_GT(run.report.metres, 50);
+  }
+}
+
 TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   const auto metres_with = [](int cpu_factor) {
     return Simulated(fmt::format(R"(

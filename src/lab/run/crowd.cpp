@@ -51,8 +51,7 @@ class Member final : private host::Board {
     if (now >= motors_->wake_at() || (orders_.read_available() > 0 && motors_->listens(now))) {
       if (reports_.write_available() == 0) return Duration::max();
       orders_.consume_all([&](const guard::Order& order) { motors_->take(order); });
-      if (motors_->decide(station_.clock)) {
-        motors_->send(station_.clock);
+      if (motors_->decide(station_.clock) && motors_->send(station_.clock)) {
         reports_.push(motors_->report());
         if (motors_->report().notable || reports_.write_available() == kReports / 2)
           doorbell_.ring();

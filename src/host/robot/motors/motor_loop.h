@@ -81,17 +81,26 @@ class MotorLoop {
     return true;
   }
 
-  // A base that only knows a timeout would take a command that is already void.
+  // A base that only knows a timeout would take a command that is already void. A plan whose first
+  // command is void has not started, and must not put off a stop that is under way. So that tick
+  // counts as skipped, and this is false: it has no report.
   template <typename Clock>
-  void send(const Clock& clock) {
+  [[nodiscard]] bool send(const Clock& clock) {
     sending_ = false;
-    if (!report_.command) return;
+    if (!report_.command) return true;
     sent_at_ = clock.now();
     if (sent_at_ > report_.send_by && decide_again(sent_at_)) sent_at_ = clock.now();
     left_at_ = sent_at_;
-    if (sent_at_ > report_.send_by) return;
-    base_.send(*report_.command);
-    left_at_ = clock.now();
+    if (sent_at_ <= report_.send_by) {
+      base_.send(*report_.command);
+      left_at_ = clock.now();
+    } else if (report_.started) {
+      wake_at_ = next_tick_at();
+      guard_ = undecided_;
+      unnoted_ = false;
+      return false;
+    }
+    return true;
   }
 
  private:
@@ -108,10 +117,11 @@ class MotorLoop {
   bool decide_again(Instant now) {
     const Instant too_late = std::min(report_.command->accept_by, next_tick_at());
     if (report_.command->source != guard::Source::kPlan || now >= too_late) return false;
-    const guard::Report report = undecided_.tick(now, senses_);
+    guard::Guard again = undecided_;
+    const guard::Report report = again.tick(now, senses_);
     if (!report.command || now < report.not_before) return false;
     report_ = report;
-    guard_ = undecided_;
+    guard_ = again;
     return true;
   }
 

@@ -52,9 +52,7 @@ void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
       continue;
     }
     orders_.consume_all([&](const guard::Order& order) { loop.take(order); });
-    if (!loop.decide(clock_)) continue;
-    loop.send(clock_);
-    hand_over(loop.report());
+    if (loop.decide(clock_) && loop.send(clock_)) hand_over(loop.report());
   }
 }
 

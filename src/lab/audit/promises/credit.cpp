@@ -145,8 +145,8 @@ void check_credit(const Evidence& evidence, Verdict& verdict) {
         verdict.breach(kOrdered, row.at,
                        place_of(evidence.robot.name, row) + ": a plan of an earlier epoch drove");
       }
+      if (!row.discarded) last_applied = row;
     }
-    if (!row.discarded) last_applied = row;
   }
   for (const auto& boot : evidence.log.boots) check_seen(evidence, *boot, verdict);
   for (const std::string& loss : evidence.log.losses) {
