@@ -3,6 +3,8 @@
 #include "guard/limiter.h"
 #include "lab/audit/audit.h"
 #include "lab/audit/promises/motion.h"
+#include "lab/audit/robot_log.h"
+#include "lab/records/folder.h"
 #include "lab/report/conclude.h"
 
 namespace leash::audit {
@@ -250,9 +252,22 @@ TEST(Bases, ACommandAfterAFreezeThatDoesNotBrake) {
 }
 
 TEST(Bases, AStepMayHoldTheSpeedOnlyIfItUndoesTheRiseOfTheOneTickThatWasLost) {
-  Doctor run(with_frozen_writes("base_timeout_ms = 80\nbrake = 5\nturn_brake = 8\n"), "timeout");
+  Doctor run(with_freezes("base_timeout_ms = 80\nbrake = 5\nturn_brake = 8\n"), "timeout");
   const auto row = after_a_gap(run, 0);
   ASSERT_EQ(row->tick, row[-1].tick + 2);
+  // The simulator loses no command, so the log is made to say that of each skipped tick.
+  run.change_log([](log::Record& record) {
+    if (record.missed().ticks() != 1) return;
+    record.set_tick(record.tick() + 1);
+    record.mutable_missed()->set_ticks(0);
+    record.mutable_missed()->set_sent_late(true);
+  });
+  const auto logged = read_log({records::log_folder(run.dir(), Doctor::kRobot, 0)}).value();
+  const auto& rows = logged.find(row->boot)->rows;
+  const auto lost = std::ranges::find(rows, row->tick - 1, &LoggedRow::tick);
+  ASSERT_NE(lost, rows.end());
+  row->velocity =
+      guard::brake(lab::parse_scenario(run.scenario).value().robots[0].limits, lost->command);
   const auto accepts = [&](Tick gap, std::int32_t faster_um_s) {
     row->velocity.linear_um_s += faster_um_s;
     row[-1].velocity = row->velocity;
