@@ -113,6 +113,11 @@ TEST(Bases, ACommandThatMeetsBrakingWheelsStillFollowsFromItsPlan) {
   EXPECT_EQ(run.audit().verdict.broken[kLogged].count, 0);
 }
 
+TEST(Bases, ALogAloneBlamesNobodyForAMissedTickAndExcusesNone) {
+  const Doctor run(with_freezes(""));
+  EXPECT_TRUE(breaks(audit_logs({run.dir() / "logs"}).value(), kBounded, "whether the host"));
+}
+
 TEST(Bases, ALimitersWheelsThatRiseAtTheBrakesRate) {
   Doctor run(kTimeout, "stamped");
   const auto row = run.first(Source::kPlan, 0s) + 1;
