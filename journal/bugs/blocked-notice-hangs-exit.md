@@ -18,6 +18,9 @@ the Robot and its own captures after they are freed. But a program that never en
 after 5 s of one call, says so, begins no other call, and leaves the robot's insides unfreed. The wheels rest and the log has ended by then.
 `exit()` gives up after 3 s. Replacing callbacks with a call that waits for the next event would end the whole kind of bug, but break every program of 0.4.0.
 
+**Left.** Such a call may go on, and use what the program has freed: `library/stuck-listener-outlives-its-captures`. Cancelling its thread was tried, in a small program. That ends a
+`sleep`. But a call that waits for a mutex still goes on, and one with `catch (...)` aborts the program, which would leave its other robots unbraked.
+
 **Test.** `Python.ABlockedNoticeDoesNotHoldUpTheExit`, `ABlockedListenerDoesNotHoldUpTheExit`,
 `CtrlCEndsTheWaitForABlockedListener`. `tests/real/callbacks`.
 

@@ -11,7 +11,7 @@ Area: bases. Status: open.
 **Tried.** [After a gap of twice the one before, a reading counted half](../paths/lost-reading-counts-half.patch). That ended the false faults. But a model testing it gave readings 40 and 20 ms apart in turn,
 with none lost: a base that ran 50% too fast never halted, and a sound one did. It was undone. A reading does not say for how long it was measured, so a long gap may be a loss or a long count.
 
-**A wrap.** A mean of five readings turns a wrap into 2 m/s for 0.1 s. Wheels that really lunge so give the same readings, so no rule can pass one and latch on the other: `suites/averaged-wrap-latches-fault`.
+**A wrap.** A mean of five readings turns a wrap into 2 m/s for 0.1 s. That latches, which fails safe. No mend was tried: `suites/averaged-wrap-latches-fault`.
 
 **Test.** `FollowingCheck.CoarseCountsInUnevenReadingsAreSummedTruly` guards against the failed mend. The script is `suites/lost-readings-latch-false-fault`.
 
