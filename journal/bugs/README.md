@@ -7,7 +7,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
-| [A short stall costs a tick when a plan starts soon after a freeze](stall-after-a-late-start-costs-a-tick.md) | open |
 | [Coarse odometry that loses readings latches a false fault](lost-readings-latch-false-fault.md) | open |
 | [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
@@ -36,11 +35,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lost command, a stall and a freeze in one stop took it past 300 ms](lost-command-spends-time-p3-lacks.md) | fixed |
 | [A pause left a false fault of the base that only a person could clear](pause-latches-false-overrun.md) | fixed |
 | [A paused base gets old Twist commands afterwards](known-19-stale-twist-after-base-pause.md) | fixed on a keeper, and an assumption for a base that reads no time |
+| [A plan whose first command was never sent drew a stop out past 300 ms](void-start-draws-stop-out.md) | fixed |
 | [A pressed local stop hid a keeper's fault](local-stop-hides-keepers-fault.md) | fixed |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
+| [A program's own base got no zero behind a lost command](own-base-gets-no-zero-behind-lost-command.md) | fixed |
 | [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
 | [A robot whose address changed never heard its UDP keeper again](udp-keeper-lost-with-own-address.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
+| [A short stall cost a tick when a plan started soon after a freeze](stall-after-a-late-start-costs-a-tick.md) | fixed |
 | [A short stall or a slow link voided a plan's first command](first-command-voided.md) | fixed |
 | [A slow serial line hid stale commands](slow-serial-hides-stale-commands.md) | fixed |
 | [A sound robot was halted for a plan that slowed before an eased stop](slowing-plan-passes-for-slow-stop.md) | fixed |
