@@ -82,6 +82,4 @@ second each, and under 2.5 on one slow cell. The fake model cannot show what tha
 ## Open
 
 - Robots that [start together in a swamped cell](bugs/handshakes-swamp-a-cell.md) drive a fifth less at first with four relays than with one.
-- Where robots name no cell, seconds of great delay and loss can pass for a jam, and the limit then takes 5 s to lift: `leash sim --replay 3310571`.
-  Lifting it once one turn carried more than all had in the jam did not help, since one turn had been all that crossed.
 - Access points on one channel are booked apart, until frames queue.

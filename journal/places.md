@@ -26,8 +26,7 @@ built before the mends and then frozen. [The manual](../docs/radios-and-places.m
 - **A scenario with places is sharded from 500 nodes,** and not 2,000, since each place has a relay at work. The tenth took 112 s on one
   core, and 60 s on five, for 198 s of processor time. Use `--jobs 1` for several seeds at once. The radios and lines were under a tenth of
   the profile, apart from copying.
-- **The search judges these draws on the promises and on conduct alone.** Its bounds on recovery stay as they were for its other draws, which
-  are unchanged. `Trial::must_recover` turns them on here once a full radio no longer collapses.
+- **The search holds these draws against their own run without faults,** since a radio or a distance may limit them more than their pool.
 
 ## 0.4.0's scheduling on it
 

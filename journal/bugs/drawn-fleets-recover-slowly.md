@@ -88,3 +88,25 @@ The ratio of its last five seconds' driving, which must be 0.6, does not depend 
 | --- | --- | --- |
 | 636 | 0.62, 0.60 | Its rows cost nothing, so its pace grows with its batches for over 45 s. The faults set that growth back: 13 s after them, plans drive 13% of the ticks, and 13 s after a cold start, 17%. With no batches the ratio is 1.05. These runs still had the known row. |
 | 821 | 1.23, 1.22 | No fault lasts. One of its three robots gets far less from a call than the others, and its turn can fill the last five seconds. So about one seed in six fails. |
+
+## Saved fleets
+
+Each fleet that has failed is now a file, so new draws cannot lose it. Those that pass are in `tests/search/saved`, and the rest in `tests/known-bugs/relay/fleets`.
+The counts are of the fleet's own seed and seeds 1 to 7.
+
+| fleet | fails | cause |
+| --- | --- | --- |
+| 7310162, 7310247, 41000395 | 8, 3, 7 | A server that was never of use is probed once in 12 of its slow calls, here up to 19 s, even on a short pool. No new mend was built. One must keep `useless-servers`' tenth of their time. |
+| 610535, 7710573 | 8, 7 | Batches are proved anew, and have 1 to 3 rows of 16 ten seconds later. |
+| 3300091, 3320821, 7710419 | 1 each | As above. |
+| 7311043, 41002794 | 2, 1 | Not traced. |
+
+When fleets with radios and places were first asked to recover, 67 of 600 failed. Of those, 22 were the new judge's: it had to allow for a radio's `rejoin_s`, and for fleets that take turns with no fault.
+Four fixes, to [the line](line-jitter-stops-site.md), [a passing delay](passing-delay-keeps-cell-narrow.md), [`uplink = "all"`](every-frame-leaves-one-turn.md) and
+[goal images](long-round-trip-stalls-goal.md), in their first form, left 19 of the 67 failing. These were read:
+
+| radio fleet | what it shows |
+| --- | --- |
+| 8, 42, 286, 403, 408, 425 | A frame takes 20 to 280 ms of a cell's air. Turns that start together jam it for seconds. |
+| 134, 347 | The only slot is shared between sites, and one site has none of it for seconds. |
+| 479 | The servers' line has a queue of 5 ms, so it drops requests and shows no delay. Nothing limits the load. |

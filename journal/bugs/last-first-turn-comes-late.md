@@ -12,3 +12,6 @@ where 1.4 is allowed. On site 52 a robot's turn ends after 0.99 m, and the robot
 So 45% stays. Left to try: put a robot whose turn ended short of its metre at the head of the line.
 
 **Test.** `WhyDidItStop.DISABLED_TheLastRobotInLineKnowsItsCauseBy35Seconds` is the strict check, and is expected to fail.
+
+**Also tried:** 60% for a robot's first turn alone. The test then passes at 35 s, but `Dips` falls to 0.844 where 0.85 is needed, and a batching pool sends 32.5% of its frames
+in vain where 32 are allowed. Kept to pools whose waits pass their aim ([patch](../paths/shorter-first-turns.patch)), those two pass and this test fails again.

@@ -15,5 +15,5 @@ three plans ask for no motion. A slow robot still has no share until it first dr
 
 **Test.** The two `SlowTurns` tests, whose robots stood for 53 and 57 s.
 
-**What remains.** A robot whose plans only turn on the spot, or creep under no limit, is still owed
-its metre.
+**Plans that only turn on the spot, or creep under no limit,** did the same. Their robot is now owed no metre once they have lasted
+as long as a whole turn round would take. The test is `SlowTurns.NorDoesOneThatIsOnlyToldTo`.

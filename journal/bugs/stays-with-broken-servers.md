@@ -37,3 +37,6 @@ so its relay goes on offering few slots, and draws nobody back. A real server ke
 **Tried.** A server took all its slots back once it had idled for 1, 2, 3 or 5 s, unless a try of more had failed. The robot then returned while the model was still slow, and made at most
 0.06 m/s for 100 s, where it had made over 0.9. Calls that are given up show only their budget, so that relay took its server to be just in time. The robot, on a 5 Mbit/s radio, did not
 leave again in three of those runs. That is far worse than a smaller pool, so it was dropped.
+
+Undoing an untried fall at the first call that ends 20 s after the slots were last full ([patch](../paths/undo-untried-fall.patch)) changed nothing: once the robot has left,
+no call reaches the server's limit at all.
