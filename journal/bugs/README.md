@@ -280,6 +280,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An audit joined the folders of two runs](audit-joins-folders-of-two-runs.md) | fixed |
 | [An audit passed a run in which a node had crashed](audit-passes-a-crashed-run.md) | fixed |
 | [An audit took another run's twins](audit-takes-changed-twins.md) | fixed |
+| [An order for an area crashed the simulator](area-order-wakes-dozing-robot.md) | fixed |
 | [Calls on a P100 were left out as percentiles](capacity-drops-slow-gpus-as-totals.md) | fixed |
 | [Capacity measured a fleet's start, and sampled faults of relays wrongly](capacity-cuts-warm-up.md) | fixed |
 | [Capacity misread three kinds of latency file](capacity-misreads-latencies.md) | fixed |
@@ -809,12 +810,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
-| [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | open |
 | [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
 | [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
+| [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | fixed |
 | [A priority of 1e-50 got the key's whole weight](tiny-priority.md) | fixed |
 | [A robot whose instruction often changed never got a turn](new-instruction-loses-place.md) | fixed |
 | [Heavy robots got 0.85 of their share](heavy-robots-short-of-share.md) | fixed |
@@ -831,9 +832,14 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A fleet stands for 7 to 14 s after a spell of heavy loss](loss-taken-for-a-jam.md) | fixed |
 | [A lone robot was called short of air](lone-robot-is-short-of-air.md) | fixed |
+| [A passing delay left a cell's limit low for seconds](passing-delay-keeps-cell-narrow.md) | fixed |
 | [A radio that could not send passed for well](mute-radio-passes-for-well.md) | fixed |
+| [Cards that always state 6 Mbit/s filled an empty cell](stuck-wifi-rate-fills-empty-cell.md) | fixed |
 | [Handshakes keep a swamped cell full](handshakes-swamp-a-cell.md) | fixed |
+| [Jitter on a line stopped a site, even beside its own servers](line-jitter-stops-site.md) | fixed |
+| [One long round trip kept a robot with a goal image standing](long-round-trip-stalls-goal.md) | fixed |
 | [Robots crawl on a shared radio that is over half full](crowded-radio-slows-robots.md) | fixed |
+| [With every frame sent, a full cell left one robot driving](every-frame-leaves-one-turn.md) | fixed |
 
 ## Relay
 

@@ -1,17 +1,18 @@
 #!/usr/bin/python3
 """In the simulator, the saved fleets in fleets/ must keep the bounds of the search that drew them.
 
-Each runs on its own seed, and on any others that SEEDS names, such as SEEDS="1 2 3".
+Each runs on its own seed. Those that seldom fail run on seven more.
 --control: a fleet that does.
 """
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from itertools import product
 from pathlib import Path
 
 from rig import ROOT
 from script import CONTROL, finish, need
+
+SELDOM = {"recovery-3300091", "recovery-3320821", "recovery-7710573"}
 
 
 def failure(trial: tuple[Path, str]) -> str:
@@ -23,7 +24,8 @@ def failure(trial: tuple[Path, str]) -> str:
 
 files = ([Path(ROOT, "tests/search/saved/recovery-7110.toml")] if CONTROL
          else sorted(Path(__file__).with_name("fleets").glob("*.toml")))
-seeds = ["own", *os.environ.get("SEEDS", "").split()]
+trials = [(file, seed) for file in files
+          for seed in ["own", *("1234567" if file.stem in SELDOM else "")]]
 with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-    slow = [name for name in pool.map(failure, product(files, seeds)) if name]
+    slow = [name for name in pool.map(failure, trials) if name]
 finish(slow, f"these fall short: {', '.join(slow) or 'none'}")
