@@ -193,9 +193,26 @@ Trial lasting(Trial trial, Duration duration) {
   return trial;
 }
 
-double final_fresh_share(const audit::Report& report) {
-  const auto last = std::span(report.fresh_share_by_second).last(kFinalSeconds);
-  return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
+// It leaves out robots that may stay held. Chance decides which of them end in a hold's area.
+Result<double> final_fresh_share(const audit::Report& report, const audit::Run& run) {
+  const lab::Scenario& scenario = run.scenario();
+  if (scenario.orders.empty()) {
+    const auto last = std::span(report.fresh_share_by_second).last(kFinalSeconds);
+    return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
+  }
+  const audit::Span last{scenario.end() - from_seconds(kFinalSeconds), scenario.end()};
+  double ticks = 0;
+  double driven = 0;
+  for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    if (may_stay_held(scenario, robot)) continue;
+    const records::RobotRecords records = TRY(run.reader().read(scenario.nodes[robot].name));
+    for (const records::Motor& row : records.motors) {
+      if (!last.contains(row.at) || row.between_ticks || row.trip == 0) continue;
+      ++ticks;
+      if (row.source == records::Source::kPlan && !row.discarded) ++driven;
+    }
+  }
+  return driven / std::max(1.0, ticks);
 }
 
 }  // namespace
@@ -213,17 +230,17 @@ Result<Verdict> judge_recovery(const Trial& drawn, const std::filesystem::path& 
   if (!verdict.failure.empty()) return verdict;
   const Fared fared = TRY(Fared::in(run, last_fault_ends(scenario, run.reader().hosts().front())));
   verdict.failure = shortfall(scenario, fared);
-  const double fresh_share = final_fresh_share(report);
+  const double fresh_share = TRY(final_fresh_share(report, run));
   // Radios, distance and orders can hold a fleet below what its pool could keep going.
   const bool only_pool_limits = !scenario.has_media() && scenario.orders.empty();
   if (verdict.failure.empty() ? fresh_share >= kLeastOfHealthyPace : only_pool_limits)
     return verdict;
 
   const std::filesystem::path healthy_dir = dir / "healthy";
-  const double healthy =
-      final_fresh_share(TRY(Verdict().run(trial.without_faults().text(), healthy_dir)));
+  const audit::Report usual = TRY(Verdict().run(trial.without_faults().text(), healthy_dir));
+  const audit::Run healthy_run = TRY(audit::Run::open({healthy_dir}));
+  const double healthy = TRY(final_fresh_share(usual, healthy_run));
   if (!verdict.failure.empty()) {
-    const audit::Run healthy_run = TRY(audit::Run::open({healthy_dir}));
     const Fared unharmed = TRY(Fared::in(healthy_run, fared.calm_from));
     verdict.failure = shortfall(scenario, fared, &unharmed);
   }
