@@ -108,7 +108,7 @@ TEST(Bases, ACommandThatMeetsBrakingWheelsStillFollowsFromItsPlan) {
   const auto row = run.first(Source::kPlan, 0s) + 3;
   Motor own = *row;
   own.source = Source::kWatchdog;
-  own.velocity = own.base_before = row->base_before = {};
+  own.velocity = own.base_before = row->base_before = row->velocity;
   run.robot().motors.insert(row, own);
   EXPECT_EQ(run.audit().verdict.broken[kLogged].count, 0);
 }
