@@ -29,3 +29,6 @@ The manual states these limits too, which have no script:
 | A relay waits for its peers if a server shows it another cluster's orders. | They are this site's, under a secret that is gone. |
 | A robot that moves to another cluster keeps its orders. | Its own site's relays were wiped, and given a new keyring. |
 | A relay whose file of orders is damaged does not start. | The file had the only copy of a hold, or the only trace of another relay. A person moves the file away, which makes it a wipe. |
+
+Checked by a model that did not write it, by reading. The other rows of both tables hold. The forgotten relay is proved only where no server and no robot lists it.
+Where some do, the bits differ, and steering is a choice for availability.
