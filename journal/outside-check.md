@@ -421,7 +421,7 @@ VDA 5050, the relays' quorum, and P4 at a ROS base. Unlike the witness, it still
 | P1, in stalled fleet 47020 | The judge's. A pause of 2,773 µs held a command back by 2,941, since a paused process wakes up to 200 µs late | A pause lasts until the command that shows the waking. One that held no command back gains nothing |
 | P5, in `field`, as a robot reversed | The judge's. A plan's first command [also suits a base that has braked](../docs/ticks.md#margins-in-a-schedule), which reverses sooner. The judge knew only the two ends of that range | The turn is bounded by the lapse, and gets no room without one. A fleet that reversed at each frame had 196 such findings, and the same record now has none |
 | `history`: the ROS robot stood under every area's hold | The check's. On ROS, odometry is no position unless the config says so | `pose_on_map = true` |
-| `field`: a robot stood for the last 8 s | The check's. Its 14 robots took turns on 16 slots, and the log said so | The pool is ample. The rule is the same |
+| `field`: a robot stood for the last 8 s | Likely the check's. Its 14 robots took turns on 16 slots, and the log said so | Open. A pool of 64 slots passed, but another model ruled that this eased the check, so it was undone |
 
 `history` had let a partition put off a confirmed order. No relay now steers without one, so the wheels must obey within a lease and a stop.
 

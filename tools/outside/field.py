@@ -26,9 +26,8 @@ HERE = Path(__file__).resolve().parent
 DURATION_S = 45  # Tags repeat after 75 s.
 RELAYS = ("a", "b", "c")
 TURNS = dict(max_turn_accel=400, turn_brake=400)
-# Each server is named for its model, which field_model.py describes. The first has slots for a
-# whole fleet, since a robot that takes turns may stand for longer than the judge allows.
-SERVERS = {"good": (64, 1), "wild": (6, 1), "history": (2, 1), "first-row": (1, 8),
+# Each server is named for its model, which field_model.py describes.
+SERVERS = {"good": (16, 1), "wild": (6, 1), "history": (2, 1), "first-row": (1, 8),
            "five-rows": (1, 8), "reloads": (1, 8), "shifts": (1, 8),
            "trades": (1, 8)}  # Slots and max_batch.
 UNCHANGEABLE = ("reloads",)  # These models name neither request nor load.

@@ -38,4 +38,5 @@ need(len(clean) > 10, "the host stalled too often")
 taken = [c for c in robot.commands() if c.t <= c.by]
 gaps = [(two.t - one.t) // 1000 for one, two in zip(taken, taken[1:]) if two.t - one.t > 40000
         and any(a - 21000 < one.t < b for a, b in clean)]
-finish(gaps, f"{len(gaps)} of {len(clean)} freezes left the base with no command, for these ms: {gaps}")
+finish(gaps, f"{len(gaps)} of {len(clean)} freezes left the base with no command, "
+             f"for these ms: {gaps}")
