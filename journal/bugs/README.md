@@ -264,6 +264,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [`leash run` calls P3 broken for a stop that was in time](run-calls-timely-timeout-broken.md) | open |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
 | [A column that numbered the calls gave batch sizes](capacity-takes-counter-for-batch-size.md) | fixed |
 | [A fault that delayed a lift cost nothing in the report](delayed-lift-is-charged-to-nobody.md) | fixed |
