@@ -110,3 +110,9 @@ Four fixes, to [the line](line-jitter-stops-site.md), [a passing delay](passing-
 | 8, 42, 286, 403, 408, 425 | A frame takes 20 to 280 ms of a cell's air. Turns that start together jam it for seconds. |
 | 134, 347 | The only slot is shared between sites, and one site has none of it for seconds. |
 | 479 | The servers' line has a queue of 5 ms, so it drops requests and shows no delay. Nothing limits the load. |
+
+## Seeds 9120001 to 9123000
+
+27 of 5,250 trials failed: [the manual](../../docs/scenarios.md#the-search) has the counts. None has been traced, and all are in `tests/known-bugs/relay/fleets`.
+The first 2,192 seeds ran just before two small changes: to how a robot's rate is first estimated, and to the judge of lifted and lasting orders. The rest ran after both.
+A part rerun with the first change failed four radio fleets that had passed, which are saved too, and passed several that had failed.
