@@ -32,4 +32,4 @@ for _ in range(1 if CONTROL else 4):
     # The promises allow 12 ms for a command to reach such a base.
     if false := [ms for ms in held if float(ms) < 52]:
         break
-finish(false, f"P3 is called broken for commands that a base with a timeout of 40 ms kept for {false[:5]} ms")
+finish(false, f"P3 is called broken for commands that a 40 ms base kept for {false[:5]} ms")
