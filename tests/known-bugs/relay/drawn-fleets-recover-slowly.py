@@ -9,8 +9,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import ROOT
-from script import CONTROL, finish, need
+from rig import ROOT, need
+from script import CONTROL, finish
 
 SELDOM = {"recovery-3300091", "recovery-3320821", "recovery-7710573"}
 
