@@ -151,7 +151,7 @@ class Rover {
     if (logs_slowing_) robot.set_start_margin_us(0);
     wire::Plan steps;
     drive_.plans +=
-        translate(output, robot, steps, {to_seconds(loop_.model + kTickPeriod)}) ? 1 : 0;
+        translate(output, robot, steps, {to_seconds(loop_.model + kTickPeriod)}, &slip_) ? 1 : 0;
     return steps;
   }
 
@@ -167,6 +167,7 @@ class Rover {
   Spot place_;
   double yaw_ = 0;
   Velocity velocity_;
+  Slip slip_;
   Drive drive_;
 };
 
@@ -220,6 +221,30 @@ TEST(Waypoints, ASteeredRobotDrivesACurveOnlyIfItCan) {
     EXPECT_GT(drive(1).along_m, 1) << loop;
     if (loop.horizon < 2s) continue;  // Noise makes some paths of 0.4 m gentle enough.
     EXPECT_EQ(drive(3).plans, 0) << loop;
+  }
+}
+
+TEST(Waypoints, ASteeredRobotStopsOnATightCurveWhosePlansPassOneByOne) {
+  for (const Loop& loop : loops()) {
+    for (const auto& [speed, noise_m] : {std::pair{0.5, kNoiseM}, {0.3, 0.015}, {0.15, 0.0}}) {
+      const Drive drive = Rover(loop, round_a_circle, speed, noise_m)
+                              .turning(1.5, 3)
+                              .logging_slowing(true)
+                              .drive(6, 200s);
+      EXPECT_LT(drive.most_off_m, loop.expiry == 500ms ? 0.35 : 0.9) << loop << ", " << speed;
+      EXPECT_TRUE(noise_m > 0 || drive.along_m > 0.2) << loop;
+    }
+  }
+}
+
+TEST(Waypoints, ASteeredRobotStillTurnsOntoALineAtAnyAngle) {
+  for (const Loop& loop : loops()) {
+    for (const double angle : {0.3, 0.6, 0.9, 1.5}) {
+      const Path line = [&](double along) { return std::polar(along, angle); };
+      const Drive drive =
+          Rover(loop, line, 0.3, kNoiseM).turning(1.5, 1).logging_slowing(true).drive(4, 600s);
+      EXPECT_GE(drive.along_m, 4) << loop << ", " << angle;
+    }
   }
 }
 

@@ -44,7 +44,7 @@ class Delivery {
  private:
   void count(Instant now, const std::string& version, const Job& job, Outcome outcome);
   Outcomes& outcomes_of(const std::string& version);
-  Result<> write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer,
+  Result<> write_plan(RobotLink& robot, const std::string& server, const wire::Answer& answer,
                       Onset onset);
   void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);
   void deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy);

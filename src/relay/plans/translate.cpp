@@ -55,7 +55,7 @@ Result<> from_velocities(const wire::ModelOutput& output, const Fit& fit, wire::
 
 // Waypoints say nothing of turn rates, so a sharp corner only slows a base that can take it.
 Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::Plan& plan,
-                        Onset onset) {
+                        Onset onset, Slip* slip) {
   const Duration given(output.step_us());
   std::vector<Place> waypoints;
   std::vector<Steering> legs;
@@ -66,6 +66,9 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
     legs.push_back({.linear_m_s = std::abs(next - last) / to_seconds(given)});
     last = waypoints.emplace_back(next);
   }
+  const std::optional beyond_rad =
+      slip != nullptr ? beyond_lock(waypoints, to_seconds(given), fit.turning()) : std::nullopt;
+  if (beyond_rad) slip->add(*beyond_rad);
   const double times = TRY(fit.slowing(legs, given));
   if (stops_out_of_reach(waypoints, to_seconds(given), fit.turning()) &&
       !wire::says_done(output.named())) {
@@ -77,6 +80,10 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
   if (const Result<> turn = fit.can_turn(bend_of(waypoints, to_seconds(given), fit.turning()));
       !turn) {
     return fail("the path {}", turn.error().message);
+  }
+  if (beyond_rad && slip->is_lost()) {
+    return fail("the path turns away faster than a min_turn_radius_m of {:g} can follow",
+                fit.turning().min_radius_m);
   }
   const double spread_by =
       fit.may_slow() ? spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s) : 1;
@@ -103,7 +110,7 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
 }  // namespace
 
 Result<> translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
-                   Onset onset) {
+                   Onset onset, Slip* slip) {
   const int steps = output.values_size() / 2;
   if (steps == 0 || steps > guard::kMaxPlanSteps) {
     return fail("they have {} steps, and must have 1 to {}", steps, guard::kMaxPlanSteps);
@@ -121,8 +128,9 @@ Result<> translate(const wire::ModelOutput& output, const wire::Profile& robot, 
   *plan.mutable_named() = output.named();
   plan.clear_onset();
   const Fit fit(output, robot);
-  return output.kind() == wire::ModelOutput::VELOCITIES ? from_velocities(output, fit, plan)
-                                                        : from_waypoints(output, fit, plan, onset);
+  return output.kind() == wire::ModelOutput::VELOCITIES
+             ? from_velocities(output, fit, plan)
+             : from_waypoints(output, fit, plan, onset, slip);
 }
 
 }  // namespace leash::relay

@@ -47,8 +47,8 @@ double roughness_m(std::span<const Place> waypoints) {
 }
 
 // How far noise may seem to move or bend the path. A short path's corner must not pass for it.
-double noise_of(std::span<const Place> waypoints) {
-  const double noise_m = kBendInRoughness * roughness_m(waypoints);
+double noise_of(std::span<const Place> waypoints, double rough_m) {
+  const double noise_m = kBendInRoughness * rough_m;
   return std::min(noise_m, kMostNoiseM * (waypoints.size() < kLeastToSmooth ? 1 : 4));
 }
 
@@ -76,7 +76,7 @@ Place pace_at(std::span<const Place> waypoints, double apart_s, double time_s, d
 }
 
 // Its last pace is taken over as many legs as it takes to tell a stop from noise.
-bool stops_within(std::span<const Place> waypoints, double apart_s, double metres) {
+bool stops_within(std::span<const Place> waypoints, double apart_s, double rough_m, double metres) {
   if (std::abs(waypoints.back()) >= metres) return false;
   double longest_m = 0;
   for (Place last; const Place next : waypoints) {
@@ -84,7 +84,7 @@ bool stops_within(std::span<const Place> waypoints, double apart_s, double metre
   }
   const double stopping_m = std::max(longest_m / 4, kStoppingMS * apart_s);
   const auto all = static_cast<double>(waypoints.size());
-  const double noise_m = noise_of(waypoints);
+  const double noise_m = noise_of(waypoints, rough_m);
   if (waypoints.size() < kLeastToSmooth) {
     // It has no legs to spare. In doubt, a robot does not set off round a circle.
     const double doubt_m = waypoints.back().real() < kStillM ? noise_m : 0;
@@ -118,10 +118,11 @@ double wait_s(std::span<const Place> waypoints, double apart_s, double rough_m) 
 }
 
 // Short chords, whose turns add up past a whole circle. Zero if noise could have made any of them.
-Steering winding_of(std::span<const Place> waypoints, double apart_s, double over_s) {
+Steering winding_of(std::span<const Place> waypoints, double apart_s, double rough_m,
+                    double over_s) {
   constexpr int kChords = 8;
   const double chord_s = over_s / kChords;
-  const double least_m = std::clamp(roughness_m(waypoints), kStillM, kMostNoiseM);
+  const double least_m = std::clamp(rough_m, kStillM, kMostNoiseM);
   Steering mean;
   Place last;
   for (int i = 0; i < kChords; ++i) {
@@ -157,7 +158,8 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
   const double passed_s = std::min(age_s + kSettleS, kMayPassS);
   const bool steered = turning.min_radius_m > 0;
   // A steered base has to, at the path's pace. But a whole circle is no way to follow a short path.
-  const bool drives_round = steered && !stops_within(waypoints, apart_s, turning.min_radius_m);
+  const bool drives_round =
+      steered && !stops_within(waypoints, apart_s, rough_m, turning.min_radius_m);
   std::vector<Steering> plan(steps);
   Place robot;
   double heading = 0;
@@ -185,8 +187,9 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
 
 Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turning) {
   const double half_s = std::min(kAheadS, apart_s * static_cast<double>(waypoints.size()) / 2);
+  const double rough_m = roughness_m(waypoints);
   // Two chords show the least noise, but cannot show over half a turn between them.
-  const Steering winding = winding_of(waypoints, apart_s, 2 * half_s);
+  const Steering winding = winding_of(waypoints, apart_s, rough_m, 2 * half_s);
   if (std::abs(winding.angular_rad_s) * half_s > 0.9 * std::numbers::pi) return winding;
   const Place first = place_at(waypoints, half_s / apart_s);
   const Place second = place_at(waypoints, 2 * half_s / apart_s) - first;
@@ -195,15 +198,29 @@ Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turni
   // A short path says little of its noise, so that excuses only one which also ends straight ahead.
   const bool may_be_noise = waypoints.size() >= kLeastToSmooth ||
                             std::abs(waypoints.back().imag()) < roughness_m(waypoints);
-  if (aside_m < std::max(kStillM / 2, may_be_noise ? noise_of(waypoints) : 0) || first.real() < 0 ||
-      stops_within(waypoints, apart_s, turning.min_radius_m)) {
+  if (aside_m < std::max(kStillM / 2, may_be_noise ? noise_of(waypoints, rough_m) : 0) ||
+      first.real() < 0 || stops_within(waypoints, apart_s, rough_m, turning.min_radius_m)) {
     return {};
   }
   return {(std::abs(first) + std::abs(second)) / (2 * half_s), turn / half_s};
 }
 
+std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s,
+                                  Turning turning) {
+  if (turning.min_radius_m == 0) return std::nullopt;
+  const double rough_m = roughness_m(waypoints);
+  const Place aim =
+      place_at(waypoints, std::min(kAheadS / apart_s, static_cast<double>(waypoints.size())));
+  if (std::abs(aim) < kStillM || stops_within(waypoints, apart_s, rough_m, turning.min_radius_m))
+    return std::nullopt;
+  const double lock_rad = std::asin(std::min(1.0, std::abs(aim) / (2 * turning.min_radius_m)));
+  const double noise_rad = noise_of(waypoints, rough_m) / 4 / std::abs(aim);
+  const double bearing = std::arg(aim);
+  return std::copysign(std::max(0.0, std::abs(bearing) - lock_rad - noise_rad), bearing);
+}
+
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning) {
-  return stops_within(waypoints, apart_s, turning.min_radius_m) &&
+  return stops_within(waypoints, apart_s, roughness_m(waypoints), turning.min_radius_m) &&
          waypoints.back().real() < kStillM && std::abs(waypoints.back()) > kLeastAimM;
 }
 
@@ -215,8 +232,10 @@ double spread(std::span<const Place> waypoints, double apart_s, double age_s, do
   // A last stretch that pursue() takes for "stay" moves nothing either.
   const Place at_onset =
       place_at(waypoints, std::min(rests_s, std::max(0.0, age_s) + kSettleS) / apart_s);
-  if (legs == waypoints.size() || std::abs(end) < kStillM || std::abs(end - at_onset) >= kStillM)
-    return 1;
+  const bool is_over = std::abs(end - at_onset) < kStillM;
+  // A path's pace leaves no time for turning toward it first.
+  const bool needs_turn = end.real() < std::abs(end.imag());
+  if (legs == waypoints.size() || std::abs(end) < kStillM || !(is_over || needs_turn)) return 1;
   // By then the robot would be at its end, at its own pace.
   const double times = std::min(kSpreadOverS, std::abs(end) / robot_m_s) / rests_s;
   return times > 1 + kRounding ? times : 1;

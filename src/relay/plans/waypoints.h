@@ -2,6 +2,7 @@
 #pragma once
 
 #include <complex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,12 +35,18 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
 // noise could explain its bend, or a steered base has its own rule for such a path.
 Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turning);
 
+// The angle by which the path leads further left, or if negative right, than a steered base's
+// tightest turn. Zero if it does not. None if the path stays or stops, or the base is not steered.
+std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s,
+                                  Turning turning);
+
 // Whether the path stops beside or behind a steered base, which pursue() then brings no nearer.
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning);
 
-// A path that has come to rest by `age_s` would move nothing. Gives how many times slower it must
-// be to take a robot that is behind it to its end, or else 1. The robot has gone at `robot_m_s`
-// since the capture, and is never sent further than is left of the path.
+// A path that has come to rest by `age_s` would move nothing, and one that soon rests beside or
+// behind the robot hardly turns it. Gives how many times slower it must be to take a robot that is
+// behind it to its end, or else 1. The robot has gone at `robot_m_s` since the capture, and is
+// never sent further than is left of the path.
 double spread(std::span<const Place> waypoints, double apart_s, double age_s, double robot_m_s);
 
 }  // namespace leash::relay

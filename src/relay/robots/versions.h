@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "relay/breaker.h"
+#include "relay/plans/slip.h"
 
 namespace leash::relay {
 
@@ -16,6 +17,7 @@ class Versions {
   struct Version {
     std::string name;
     Breaker breaker;
+    Slip slip;
     Instant tried = Instant::min();  // By a trial.
     // The longer of its last two plans that could start. One short plan may only end a task.
     double plan_s = INFINITY;
@@ -45,7 +47,10 @@ class Versions {
   [[nodiscard]] bool fails(const std::string& name) const { return of(name).breaker.out(); }
 
   void forgive() {
-    for (Version& version : known_) version.breaker.forgive();
+    for (Version& version : known_) {
+      version.breaker.forgive();
+      version.slip = {};
+    }
   }
 
  private:

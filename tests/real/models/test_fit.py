@@ -3,6 +3,7 @@ import re
 import time
 
 import numpy as np
+import pytest
 
 from rig import NUMBERED, SMALL, Kserve, metrics, now, slow, steady, wait_for
 
@@ -73,9 +74,10 @@ def test_a_path_that_is_over_before_its_answer_arrives_leads_to_its_end(site):
     assert robot.metres() < 0.18
 
 
-def test_a_quick_models_short_path_leads_to_a_goal_behind_the_robot(site):
+@pytest.mark.parametrize("takes_s", [0.08, 0.045])
+def test_a_quick_models_short_path_leads_to_a_goal_behind_the_robot(site, takes_s):
     def policy(inputs):
-        time.sleep(0.08)
+        time.sleep(takes_s)
         x, y, yaw = inputs["observation/state"][:3]
         ahead = (goal - complex(x, y)) * np.exp(-1j * yaw)
         path = ahead / abs(ahead) * np.minimum(np.arange(1, 21) * 0.05, abs(ahead))
@@ -131,3 +133,20 @@ def test_a_steered_base_stops_beside_a_goal_that_it_cannot_reach_and_status_says
     assert wait_for(lambda: "cannot reach that" in site.status().stdout, 30)
     assert wait_for(lambda: len(past.events("answer")) > 10, 30)
     assert beside.metres() < 1 and past.metres() == 0
+
+
+def test_a_steered_base_stops_on_a_tight_curve_that_noise_hides_and_status_says_why(site):
+    random = np.random.default_rng(1)
+
+    def policy(inputs):
+        time.sleep(0.1)
+        x, y, yaw = inputs["observation/state"][:3]
+        out, times = complex(x, y) - 1.5j, np.arange(1, 9) / 10
+        radius = 1.5 + (abs(out) - 1.5) * (1 - times)
+        path = (out / abs(out) * radius * np.exp(0.4j * times / 1.5) - out) * np.exp(-1j * yaw)
+        return {"actions": np.stack([path.real, path.imag], 1) + random.normal(0, 0.005, (8, 2))}
+
+    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=4)
+    robot = site.robot(limits="min_turn_radius_m = 3").drives(0.2)
+    assert wait_for(lambda: "turns away faster" in site.status().stdout, 30)
+    assert max(abs(complex(*tick[3:5]) - 1.5j) for tick in robot.ticks()) < 1.5 + 0.35
