@@ -55,10 +55,10 @@ def score(ratios: dict[int, tuple[float, float]]) -> list[Figure]:
     return [Figure("metres, mean", geometric_mean(metres), least=1.008),
             Figure("metres, worst", worst(batches=False)[0], least=0.85),
             # Earlier releases spent no row of a batch on checking it.
-            Figure("with batches", worst(batches=True)[0], least=0.58),
+            Figure("with batches", worst(batches=True)[0], least=0.67),
             Figure("wait, mean", geometric_mean(waits), most=0.95),
             Figure("wait, worst", worst(batches=False)[1], most=1.4),
-            Figure("with batches", worst(batches=True)[1], most=1.6)]
+            Figure("with batches", worst(batches=True)[1], most=1.4)]
 
 
 def parse_sites(text: str) -> list[int]:

@@ -60,7 +60,7 @@ These fall on a server that joins, or whose model reloads, while robots are wait
 
 Those three sites have a 150 ms model whose doubled batches gain nothing, and whose trials get little of a slot. Giving those trials half of a slot won back
 much of the metres, but the waits grew further, and the search's `batching` seed 4 fell to 63% of single calls.
-It is untried to have relays ask for doubled batches that are nearly as good as single calls.
+Relays now [ask for the doubled batches](bugs/first-batches-never-come.md).
 
 ## Batches that are not worth their trials
 

@@ -18,4 +18,7 @@ images are treated likewise.
 
 **What remains.** Pictures, states, seeds and limits differ in any batch, so rows cannot be kept
 apart by them. A model that shares one of those is caught only once it matters to a frame in a
-trial. `--check` has no real tasks, so it still passes this model.
+trial.
+
+**`--check`** passed this model too. It now puts three made-up instructions to the same probe, and says "not known" if none changes an
+answer: `Batches.TheCheckTestsEachRowsInstructionOrSaysThatItCannot`.

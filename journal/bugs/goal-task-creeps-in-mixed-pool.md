@@ -9,7 +9,6 @@ Area: blame. Status: fixed.
 **Cause.** Relays did not know which servers take goals, so the others' rejections counted against the whole version.
 
 **Fix.** Each offer says which tasks its server takes, and a robot's frames go only to those that suit. If none does,
-the robot tries them all, so that status has the model's reason. Servers of one version that differ in `views` or
-`state.columns` are still taken for alike.
+the robot tries them all, so that status has the model's reason.
 
 **Test.** `Blame.ATaskWithAGoalGoesToTheServersOfItsVersionThatTakeGoals`.

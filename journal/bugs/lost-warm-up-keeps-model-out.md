@@ -9,10 +9,11 @@ Area: models. Status: fixed.
 **Cause.** Each new connection waited `warm_up_timeout_s` for its warm-up, and nothing else asked
 the model.
 
-**Fix.** Once a slot has had an answer, its next warm-up waits only `timeout_s`. Each silent try
-doubles that, since the model may be starting anew, and works on at calls that were given up.
+**Fix.** Once a slot has had an answer, a silent warm-up is joined by a new one after each `timeout_s`. An answer to that shows
+the first to be lost. The first waits on meanwhile, since the model may be starting anew, and may drop the work of a closed connection.
+
+Doubling one warm-up's patience was tried first. Robots then stood on for about as long as the model had lost calls.
 
 **Test.** `Adapter.AWarmUpThatIsNeverAnsweredKeepsNoMendedModelOut`.
 
-**What remains.** After a long spell of lost calls, the wait can be about as long as the spell, up
-to `warm_up_timeout_s`.
+**Cost.** A model that restarts slowly gets one more call from each slot for each `timeout_s`.

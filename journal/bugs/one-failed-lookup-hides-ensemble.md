@@ -11,6 +11,7 @@ fix, one 400 did the same.
 
 **Fix.** Only metadata that arrived is remembered. While the request fails in a way that may pass, the reply's version
 is not believed. Any other refusal lets that one reply through, since a gateway may serve no metadata.
+Such a gateway was then asked after every call, so each further refusal lets one more reply through, up to 64.
 
 **Test.** `test_no_version_is_believed_while_the_metadata_cannot_be_had` and
 `test_a_refusal_of_the_metadata_is_not_remembered`.

@@ -13,5 +13,6 @@ cap and the reserve.
 
 **Test.** `Loans.RelaysThatDoNotHearEachOtherShareTheirSitesCap`.
 
-**Cost.** Parts that overlap are counted twice, so such a site may stay under its cap. Each part still claims the whole
-of `--planned-slots`.
+**Cost.** Parts that overlap are counted twice, so such a site may stay under its cap.
+
+Each part also claimed the whole of `--planned-slots`. The parts that want slots now have equal shares of it: `Loans.AndItsPlan`.

@@ -67,7 +67,7 @@ tl::unexpected<Error> refuse(const Config& config, Unnamed lacking) {
 Result<std::string> label_in(const Tensors& message, std::string_view name) {
   std::string label;
   for (const Tensor& tensor : message) {
-    if (tensor.name.substr(0, tensor.name.find(kNesting)) != name) continue;
+    if (!is_under(tensor.name, name)) continue;
     const std::vector texts = texts_of(tensor);
     if (texts.empty() || tensor.name != name ||
         std::ranges::count(texts, texts.front()) != std::ssize(texts)) {

@@ -64,9 +64,7 @@ Result<std::optional<double>> read_done(const Output& wanted, const Tensors& out
                                         const auto& own_part) {
   const Result<const Tensor*> all =
       find_tensor(outputs, wanted.done.empty() ? "done" : wanted.done);
-  const auto is_of_done = [](const Tensor& tensor) {
-    return std::string_view(tensor.name).substr(0, tensor.name.find(kNesting)) == "done";
-  };
+  const auto is_of_done = [](const Tensor& tensor) { return is_under(tensor.name, "done"); };
   if (wanted.done.empty() && (wanted.ignore_done || std::ranges::none_of(outputs, is_of_done))) {
     return std::nullopt;
   }

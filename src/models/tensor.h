@@ -34,6 +34,11 @@ enum class Type : std::uint8_t {
 // slashes.
 inline constexpr char kNesting = '\x1f';
 
+// The name is that key, or lies in the map of that key.
+inline bool is_under(std::string_view name, std::string_view key) {
+  return name.substr(0, name.find(kNesting)) == key;
+}
+
 using Shape = std::vector<std::size_t>;
 
 struct Tensor {

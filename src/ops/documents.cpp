@@ -79,18 +79,19 @@ Json json_of(const Overview& fleet, std::string_view version, ModelSums& model) 
   }
   std::ranges::stable_sort(model.servers, std::greater(), health);
   Json unwell = Json::array();
-  std::vector<std::uint32_t> latencies;
+  std::vector<const ServerState*> timed;
   for (const ServerState* server : model.servers) {
     if (health(server) != kServerUnheard && server->latency_ms() > 0) {
-      latencies.push_back(server->latency_ms());
+      timed.push_back(server);
     }
     if (health(server) == 0 || unwell.size() == kMostNamed) continue;
     unwell.push_back(
         {{"name", as_text(server->name())}, {"health", kServerHealths[health(server)]}});
   }
   json["first_unwell"] = std::move(unwell);
-  std::ranges::sort(latencies);
-  json["latency_ms"] = latencies.empty() ? Json() : Json(latencies[latencies.size() / 2]);
+  std::ranges::sort(timed, {}, &ServerState::latency_ms);
+  json["latency_ms"] = timed.empty() ? Json() : Json(timed[timed.size() / 2]->latency_ms());
+  json["cut_short"] = !timed.empty() && timed[timed.size() / 2]->cut_short();
   for (const OutcomeKind& kind : kOutcomeKinds) {
     std::uint64_t sum = 0;
     for (const Outcomes* calls : model.outcomes) sum += (calls->*kind.get)();
@@ -385,6 +386,7 @@ Json servers_json(const Overview& fleet) {
                     {"health", kServerHealths[fleet.health_of(*server)]},
                     {"version", as_text(server->model_version())},
                     {"latency_ms", positive_or_null(server->latency_ms())},
+                    {"cut_short", server->cut_short()},
                     {"silent_s", server->silent_ms() / 1e3},
                     {"build", text_or_null(server->build())}});
   }

@@ -96,7 +96,7 @@ std::string models_text(const Json& models) {
   for (const Json& model : models) {
     text += row(model["version"], {model["well"], model["cold"], model["slow"], model["late"],
                                    model["wrong"], model["unheard"], model["latency_ms"]});
-    if (model["latency_ms"] > guard::kMaxAcceptWithin / 1ms) {
+    if (model.value("cut_short", false) || model["latency_ms"] > guard::kMaxAcceptWithin / 1ms) {
       text += "  Calls this slow are cancelled, so the model may be slower still.\n";
     }
     for (const Json& server : model["first_unwell"]) {

@@ -91,6 +91,7 @@ struct ServerView {
   Duration least_round_trip{};
   double loss = 0;            // Of the packets sent to it.
   bool path_unknown = false;  // So `latency` includes it.
+  bool cut_short = false;     // Its calls are given up, so they need more than `latency`.
 };
 
 // What came of the frames that servers of one model version were given.
@@ -157,7 +158,9 @@ struct View {
   Histogram plan_age;                           // From a capture until its plan leaves.
   bool short_of_slots = false;                  // Robots take turns.
   Instant half_were_slow = Instant::min();      // As in Health.
-  std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
+  std::map<std::string, double>
+      replica_slots_wanted;                    // Of the next: those that no fixed server suits.
+  std::map<std::string, double> slots_wanted;  // By model version. Empty: any.
   OrdersView orders;
   std::vector<ShadowServerView> shadow_servers;  // They are not in `servers`.
   std::map<std::pair<std::string, std::string>, ShadowView>

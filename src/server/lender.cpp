@@ -39,6 +39,7 @@ Lender::Lender(Instant now, const Options& options, wire::Network& network, Slot
       shadow_(options.shadow),
       wants_running_(options.wants_running),
       tasks_(options.tasks),
+      sensors_(model.sensors()),
       asks_verdict_(options.asks_verdict),
       next_lending_(now) {
   set_sites(now, options.sites.empty() ? std::vector<wire::Site>{{.relays = options.relays}}
@@ -228,6 +229,8 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   offer.set_follows_places(true);
   offer.set_wants_running(wants_running_);
   offer.set_tasks(tasks_);
+  offer.set_sensors(2 * sensors_.digest() + (wants_running_ ? 1 : 0));
+  offer.set_batches_cheapen(model_.call_times().size() > 1 && model_.copies() > 1);
   offer.set_asks_verdict(asks_verdict_);
   if (sites_.shared()) {
     offer.set_worth(static_cast<float>(worth_to(to)));
@@ -245,7 +248,8 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
 }
 
 bool Lender::offers_to_take(const wire::Observation& frame) const {
-  return (!wants_running_ || frame.has_running()) && wire::includes(tasks_, !frame.goal().empty());
+  return (!wants_running_ || frame.has_running()) && sensors_.are_in(frame) &&
+         wire::includes(tasks_, !frame.goal().empty());
 }
 
 void Lender::send_offer(Instant now, Borrower& to) {

@@ -83,6 +83,7 @@ class Lender {
   bool shadow_;
   bool wants_running_;
   wire::Offer::Tasks tasks_;
+  Sensors sensors_;
   bool asks_verdict_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;

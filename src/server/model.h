@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "server/sensors.h"
 #include "units/units.h"
 #include "wire/messages.pb.h"
 
@@ -112,6 +113,7 @@ class Model {
   [[nodiscard]] virtual TaskInputs task_inputs() const {
     return {TaskInput::kInstruction, TaskInput::kGoal, TaskInput::kGoalMask};
   }
+  [[nodiscard]] virtual Sensors sensors() const { return {}; }
   // How many calls the model says that it runs at once. Zero: it does not say.
   [[nodiscard]] virtual int stated_width() { return 0; }
 };

@@ -44,6 +44,15 @@ LinkedSite::Part loans_of_site(const Borrower& relay) {
   return all;
 }
 
+// The parts of a split site share its plan.
+double planned_for(const Borrower& relay) {
+  const std::uint32_t own = relay.need.site().part();
+  const auto others = std::ranges::count_if(relay.site->parts, [&](const auto& part) {
+    return own != 0 && part.first != own && part.second.wants;
+  });
+  return planned(*relay.site) / static_cast<double>(1 + others);
+}
+
 // How much a relay's site needs one more slot.
 struct Plea {
   enum class Kind : std::uint8_t { kOwed, kShort, kAmple, kNone };
@@ -67,7 +76,7 @@ Plea plea_of(const Borrower& relay, int more) {
   const double worth = worth_to(relay);
   const double held = sane(need.held()) + more * worth;
   const double usable = held - kSlotsLostToGaps * std::max(1U, need.cells());
-  const double claim = std::min(wanted, sane(need.own()) + planned(*relay.site));
+  const double claim = std::min(wanted, sane(need.own()) + planned_for(relay));
   const double level = usable / claim / worth;
   if (usable >= kWantedWithRoom * wanted) return {Plea::Kind::kAmple, level};
   const bool owed = borrowed - loans.useless < relay.site->reserved_slots ||

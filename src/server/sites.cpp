@@ -38,7 +38,8 @@ void count_parts(Instant now, LinkedSite& site, std::span<const Borrower> borrow
     const wire::SiteNeed& need = relay.need.site();
     if (relay.site != &site || !relay.can_borrow(now) || need.part() == 0) continue;
     LinkedSite::Part& part = site.parts[need.part()];
-    if (need.borrowed() > part.borrowed) part = {need.borrowed(), need.useless()};
+    if (need.borrowed() > part.borrowed) part = {need.borrowed(), need.useless(), part.wants};
+    part.wants |= need.wanted() > 0;
   }
 }
 

@@ -28,6 +28,7 @@ struct LinkedSite : wire::Site {
   struct Part {
     std::int64_t borrowed = 0;
     std::int64_t useless = 0;
+    bool wants = false;
   };
   std::map<std::uint32_t, Part> parts;  // By SiteNeed.part. There are several while it is split.
 };

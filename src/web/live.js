@@ -60,7 +60,8 @@ function showModels(models) {
     return names.length === 0 ? [] :
       `${names.join(', ')}${rest > 0 ? ` and ${number(rest)} more` : ''}: ${health}. `;
   }));
-  byId('cancelled').hidden = !models.some((model) => model.latency_ms > CANCELLED_AFTER_MS);
+  byId('cancelled').hidden = !models.some(
+      (model) => model.cut_short || model.latency_ms > CANCELLED_AFTER_MS);
   const outcomes = ['planned', 'late', 'invalid', 'failed', 'recalled', 'unanswered'];
   showTable('outcomes', ['Model', ...outcomes, 'pinned'], models.map((model) =>
     [nameOf(model), ...outcomes.map((outcome) => number(model.outcomes[outcome])),

@@ -67,7 +67,7 @@ TEST_P(Adapter, AWarmUpThatIsNeverAnsweredKeepsNoMendedModelOut) {
                                       }}));
   open();
   ASSERT_EQ(next(), "ready a");
-  *to_lose = 2;
+  *to_lose = 6;
   start(10);
   EXPECT_EQ(next(), "lost");
   EXPECT_THAT(next(), StartsWith("10 failed: gave up waiting"));

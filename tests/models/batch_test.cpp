@@ -231,6 +231,25 @@ TEST_P(Batches, TheCheckForgivesNoMixUp) {
   EXPECT_THAT(error_of(check(config_)), HasSubstr("set model.max_batch = 1"));
 }
 
+TEST_P(Batches, TheCheckTestsEachRowsInstructionOrSaysThatItCannot) {
+  enum Reads : std::uint8_t { kOwn, kFirst, kNone };
+  const auto reads = std::make_shared<std::atomic<Reads>>(kOwn);
+  serve_with([reads](const Tensors& inputs) {
+    std::vector<float> marks = marks_in(inputs);
+    const std::vector<std::string>& prompts = (*find_tensor(inputs, "prompt"))->strings;
+    for (std::size_t row = 0; *reads != kNone && row < marks.size(); ++row) {
+      if (prompts[*reads == kOwn ? row : 0] == "turn right") marks[row] += 1000;
+    }
+    return plans_for(marks);
+  });
+  const auto doubts = HasSubstr("not known whether each row gets its own instruction");
+  EXPECT_THAT(check(config_).value(), testing::Not(doubts));
+  *reads = kFirst;
+  EXPECT_THAT(error_of(check(config_)), HasSubstr("set model.max_batch = 1"));
+  *reads = kNone;
+  EXPECT_THAT(check(config_).value(), doubts);
+}
+
 // As a diffusion model's answers vary, or one whose kernels differ with the size.
 TEST_P(Batches, NoiseAndRoundingAreNoFlawAndHideNone) {
   const auto reverses = std::make_shared<std::atomic<bool>>();

@@ -791,6 +791,18 @@ TEST_F(Paths, AFleetThatFillsEachRelaysPathToTheServerDoesNotMoveBackAndForth) {
   }
 }
 
+TEST_F(Paths, FramesThatCannotReachTheServerInTimeCostOtherRobotsLittle) {
+  to_server_.shape = {.mbit_s = 10, .queue = 200};
+  start({.robots = 4, .frame_bytes = 8000, .model = 100ms});
+  robots_[0].frame_bytes = 480'000;
+  board_.run_for(10s);
+  EXPECT_GT(speed_for(15s), 0.8 * 3 / 4);
+  EXPECT_GT(speed_for(60s), 0.9 * 3 / 4);
+  robots_[0].frame_bytes = 8000;
+  board_.run_for(5s);
+  EXPECT_GT(speed_for(5s), 0.9);
+}
+
 TEST_F(Paths, RequestsThatWereHeldPastTheirUseStartNoCall) {
   start({.frame_bytes = 500});
   const std::uint64_t cancelled = server_->server.view().cancelled;

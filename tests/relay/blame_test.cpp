@@ -216,7 +216,7 @@ TEST_P(SlowForTheModel, CostTheOtherRobotsLittleAndDriveOnceMended) {
   for (int i = 0; i < slow; ++i) robots_[i].pilot().set_instruction(board_.now(), "search");
   board_.run_for(8s);
   search_takes = 600ms;
-  EXPECT_GT(fresh_share(10s, slow), 0.6);
+  EXPECT_GT(fresh_share(10s, slow), 0.8);
   EXPECT_GT(fresh_share(60s, slow), 0.95);
   for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
   search_takes = 80ms;
@@ -226,8 +226,15 @@ TEST_P(SlowForTheModel, CostTheOtherRobotsLittleAndDriveOnceMended) {
 
 INSTANTIATE_TEST_SUITE_P(RobotsWhoseFramesAre, SlowForTheModel,
                          testing::Values(HardFrames{2, 2, 1, 6}, HardFrames{1, 1, 1, 3},
-                                         HardFrames{2, 4, 6, 1}, HardFrames{2, 2, 2, 3}),
+                                         HardFrames{2, 4, 6, 1}, HardFrames{2, 2, 2, 3},
+                                         HardFrames{2, 2, 1, 6, false},
+                                         HardFrames{1, 1, 1, 3, false},
+                                         HardFrames{2, 2, 2, 3, false}, HardFrames{3, 1, 1, 8},
+                                         HardFrames{5, 1, 1, 8, false}),
                          [](const auto& test) { return std::to_string(test.index); });
+
+INSTANTIATE_TEST_SUITE_P(DISABLED_MostRobotsFramesAre, SlowForTheModel,
+                         testing::Values(HardFrames{5, 1, 1, 8}));
 
 TEST_F(Blame, ARejectedFrameIsKeptOutOfBatchesAndItsRobotIsBatchedOnceMended) {
   add_servers(2, "v1", 1, 8);

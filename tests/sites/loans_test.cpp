@@ -41,11 +41,12 @@ class Loans : public testing::Test {
     return host;
   }
 
-  rig::TestRobot& add_robot(const std::string& relay, const std::string& version = "") {
+  rig::TestRobot& add_robot(const std::string& relay, const std::string& version = "",
+                            const std::string& fallback = "") {
     rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("robot-{}", robots_.size()),
                                                  guard::Limits{}, std::vector{relay});
     robot.frame_period = 66'667us;
-    robot.pilot().set_pin(board_.now(), {version});
+    robot.pilot().set_pin(board_.now(), {version, fallback});
     robot.pilot().set_instruction(board_.now(), "go");
     board_.run_for(7ms);
     return robot;
@@ -65,7 +66,7 @@ class Loans : public testing::Test {
       board_.run_for(100ms);
       for (const std::string& name : relays) {
         for (const relay::ServerView& server : relays_.at(name).view(board_.now()).servers)
-          sum += server.shared && server.model_version == version ? server.lent : 0;
+          sum += server.shared && server.model_version.starts_with(version) ? server.lent : 0;
       }
     }
     return sum / kLooks;
@@ -154,6 +155,74 @@ TEST_F(Loans, RelaysThatDoNotHearEachOtherShareTheirSitesCap) {
   board_.run_for(15s);
   EXPECT_NEAR(borrowed({"a", "b"}), 2, 0.1);
   for (rig::TestRobot& robot : robots_) EXPECT_GT(robot.pilot().tally().driven_um, 0);
+}
+
+TEST_F(Loans, AndItsPlan) {
+  add_site({.name = "york", .relays = {"a", "b"}, .planned_slots = 4});
+  add_site({.name = "leeds", .planned_slots = 12});
+  for (int i = 0; i < 16; ++i) add_server(250ms);
+  for (int i = 0; i < 8; ++i) {
+    for (const char* relay : {"a", "b", "leeds", "leeds"}) add_robot(relay);
+  }
+  board_.run_for(20s);
+  EXPECT_NEAR(borrowed({"a", "b"}), 4.5, 1.6);
+}
+
+TEST_F(Loans, ARobotWhosePinFailsGetsASlotOfItsFallback) {
+  add_site({.name = "york", .planned_slots = 8});
+  rig::TestServer& canary = add_server(80ms, "v2", {.slots = 4});
+  rig::TestRobot& robot = add_robot("york", "v2", "v1");
+  EXPECT_GT(metres_in(10s, robot), 5);
+  add_server(80ms, "v1", {.slots = 4});
+  board_.run_for(5s);
+  canary.output = [](std::uint64_t) { return fail("broken"); };
+  board_.run_for(5s);
+  EXPECT_GT(metres_in(10s, robot), 9);
+}
+
+TEST_F(Loans, ASiteAtItsCapTradesAServerWhosePlansAreInvalid) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
+  rig::TestServer& first = add_server(80ms);
+  rig::TestRobot& robot = add_robot("york");
+  EXPECT_GT(metres_in(10s, robot), 5);
+  add_server(80ms);
+  board_.run_for(5s);
+  first.output = [](std::uint64_t) { return rig::straight_ahead(30); };
+  board_.run_for(10s);
+  EXPECT_GT(metres_in(10s, robot), 8);
+  EXPECT_LT(borrowed({"york"}), 1.05);
+}
+
+TEST_F(Loans, PinsTakeTurnsUnderACap) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
+  for (const char* version : {"v1", "v2", "v3"}) {
+    add_server(80ms, version, {.slots = 4});
+    add_robot("york", version);
+  }
+  board_.run_for(10s);
+  EXPECT_LT(borrowed({"york"}, ""), 1.2);
+  for (rig::TestRobot& robot : robots_) EXPECT_GT(metres_in(60s, robot), 2);
+}
+
+TEST_F(Loans, ASiteWhoseCallsAllFailLeavesThePoolToOthers) {
+  add_site({.name = "leeds", .planned_slots = 8});
+  add_site({.name = "york", .planned_slots = 1});
+  for (int i = 0; i < 4; ++i) {
+    rig::TestServer& host = add_server(250ms, "v1", {.slots = 2});
+    host.output = [&host](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "search" ? 600ms : 250ms;
+      return rig::straight_ahead();
+    };
+    add_robot("leeds");
+  }
+  rig::TestRobot& robot = add_robot("york");
+  EXPECT_GT(metres_in(15s, robot), 1);
+  robot.pilot().set_instruction(board_.now(), "search");
+  board_.run_for(20s);
+  EXPECT_LT(borrowed({"york"}), 2.2);
+  robot.pilot().set_instruction(board_.now(), "go");
+  board_.run_for(10s);
+  EXPECT_GT(metres_in(15s, robot), 3);
 }
 
 }  // namespace

@@ -58,21 +58,38 @@ std::string tell_load(const wire::ModelVersion& version) {
                              fmt::join(Unnamed{version.excused()}.words(), " or "));
 }
 
+// Only answers that follow the instruction show whose instruction a row gets.
+std::vector<wire::Observation> frames_of_other_tasks(const Config& config) {
+  std::vector<wire::Observation> frames;
+  if (config.instruction.name.empty()) return frames;
+  for (const char* instruction : {"turn left", "turn right", "stop"}) {
+    frames.push_back(sample_observation(config, frames.size() + 1));
+    frames.back().set_instruction(instruction);
+  }
+  return frames;
+}
+
 // As a server proves each size, but with made-up frames.
 Result<std::string> check_batch(const Config& config, Caller& caller) {
   constexpr std::size_t kSamples = 20;
   const auto most = static_cast<int>(config.max_batch);
   if (most == 1) return "";
-  server::BatchProof proof(1);
+  server::BatchProof proof(1, {server::TaskInput::kInstruction});
   for (std::size_t sample = 1; sample <= kSamples; ++sample) {
     const wire::Observation frame = sample_observation(config, sample);
     proof.take_made_up({.observation = frame},
                        TRY(caller.answer({&frame, 1}, config.warm_up_timeout)).front());
   }
+  const std::vector tasks = frames_of_other_tasks(config);
+  auto next_task = tasks.begin();
   bool shows_order = true;
   std::string complaint;
   // A random model may need a few tries to show how random it is.
   for (int tries = 4; proof.size() < most || proof.is_on_probation();) {
+    for (; next_task != tasks.end() && !proof.has_question(); ++next_task) {
+      proof.take_single({.observation = *next_task},
+                        TRY(caller.answer({&*next_task, 1}, config.warm_up_timeout)).front());
+    }
     std::vector<wire::Observation> frames;
     for (const server::ModelRow& row : proof.next_trial(std::min(proof.size() + 1, most))) {
       frames.push_back(row.observation);
@@ -98,6 +115,12 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
     notes = fmt::format(
         "note     in one batch, {}. {}\n", complaint,
         proof.varies_alone() ? "A frame got different answers alone too" : "Later tries passed");
+  }
+  const auto is_covered = [&](auto& frame) { return proof.covers({.observation = frame}); };
+  if (!tasks.empty() && std::ranges::none_of(tasks, is_covered)) {
+    notes +=
+        "note     it is not known whether each row gets its own instruction, since no made-up one "
+        "changed an answer. A server tests that on real tasks, before those share a batch\n";
   }
   if (most == 2) {
     notes +=

@@ -15,6 +15,8 @@ namespace http = boost::beast::http;
 using Request = http::request<http::string_body>;
 using Response = http::response<http::string_body>;
 
+constexpr int kMostUnasked = 64;
+
 tl::unexpected<Error> refusal(const Response& response) {
   return fail("the model answered with status {}: {}", response.result_int(),
               excerpt(response.body()));
@@ -112,6 +114,10 @@ class KserveClient final : public Client {
                 .names_version = !message.model_version.empty(),
                 .model = std::move(message.model_name)};
     if (!is_ensemble_) {
+      if (unasked_ > 0) {
+        --unasked_;
+        return reply;
+      }
       Request request(http::verb::get, config_.url.path, 11);
       const Response metadata = TRY(exchange(request, config_.timeout));
       if (may_pass(metadata.result())) {
@@ -124,7 +130,10 @@ class KserveClient final : public Client {
                                      refusal(metadata).value().message),
                      .failure = failure_in(metadata).value_or(server::Failure::kError)};
       }
-      if (metadata.result() != http::status::ok) return reply;
+      if (metadata.result() != http::status::ok) {
+        unasked_ = std::exchange(refusals_, std::min(refusals_ + 1, kMostUnasked));
+        return reply;
+      }
       is_ensemble_ = kserve::is_ensemble(metadata.body());
     }
     if (!*is_ensemble_) return reply;
@@ -190,6 +199,9 @@ class KserveClient final : public Client {
   Route route_;
   std::optional<Socket> socket_;
   std::optional<bool> is_ensemble_;
+  int refusals_ =
+      0;  // Of the metadata. The more there were, the likelier it is that none is served.
+  int unasked_ = 0;  // So many more replies pass before it is asked for again.
 };
 
 }  // namespace

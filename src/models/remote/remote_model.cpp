@@ -103,6 +103,19 @@ class RemoteModel final : public server::Model {
     return inputs;
   }
 
+  [[nodiscard]] server::Sensors sensors() const override {
+    server::Sensors sensors;
+    for (const ImageInput& view : config_.views) sensors.cameras.insert(view.camera);
+    const auto add = [&](const StateInput& state) {
+      if (state.name.empty()) return;
+      for (const std::size_t column : state.columns)
+        sensors.state_values = std::max(sensors.state_values, static_cast<int>(column) + 1);
+    };
+    add(config_.state);
+    std::ranges::for_each(config_.states, add);
+    return sensors;
+  }
+
   std::optional<wire::Observation> make_up_frame(std::size_t number) override {
     if (number == 1) spdlog::info("trying the model's sizes of batch before joining the pool");
     return sample_observation(config_, number);

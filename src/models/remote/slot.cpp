@@ -11,6 +11,22 @@ constexpr int kMostBusyWaits = 8;
 // Shorter than the time for which HTTP servers keep an idle connection.
 constexpr Duration kProbeAfter = 1s;
 
+// A silent warm-up may wait for a model that is starting anew, or may have been lost. Only the
+// answer to a later call tells which, and ends that `attempt`.
+void overtake(const std::stop_token& stop, const Config& config, Echoes& echoes,
+              std::stop_source attempt) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  auto last = std::chrono::steady_clock::now();
+  while (
+      !never.wait_until(lock, stop, last + config.timeout, [&] { return stop.stop_requested(); })) {
+    last = std::chrono::steady_clock::now();
+    const std::unique_ptr<Client> client = make_client(config, stop);
+    if (Caller(config, *client, echoes).warm_up(config.timeout)) attempt.request_stop();
+  }
+}
+
 }  // namespace
 
 Slot::Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Events events)
@@ -55,10 +71,12 @@ std::optional<Slot::State> Slot::state() {
 void Slot::run(const std::stop_token& stop) {
   // Under a rate limit, a probe or a quick retry would take the turn of a call that is of use.
   for (int busy = 0;;) {
-    std::unique_ptr<Client> client = make_client(config_, stop);
+    std::stop_source attempt;
+    const std::stop_callback pass_on(stop, [&] { attempt.request_stop(); });
+    std::unique_ptr<Client> client = make_client(config_, attempt.get_token());
     Caller caller(config_, *client, echoes_, &early_);
     const Result<> ended = (busy > 0 ? Result<>() : client->probe()).and_then([&] {
-      return serve(*client, caller, stop);
+      return serve(*client, caller, attempt);
     });
     busy = caller.was_busy() ? std::min(busy + 1, kMostBusyWaits) : 0;
     client.reset();
@@ -74,15 +92,16 @@ void Slot::run(const std::stop_token& stop) {
   }
 }
 
-Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop) {
+Result<> Slot::serve(Client& client, Caller& caller, const std::stop_source& attempt) {
+  std::jthread scout = was_warm_
+                           ? std::jthread(overtake, std::cref(config_), std::ref(echoes_), attempt)
+                           : std::jthread();
   // This also shows that a model which was given up on has finished: it waits behind that work.
-  const auto began = std::chrono::steady_clock::now();
-  const Result<Caller::WarmUp> warm = caller.warm_up(patience_);
-  if (std::chrono::steady_clock::now() - began >= patience_) {
-    patience_ = std::min(2 * patience_, config_.warm_up_timeout);
-  }
+  const Result<Caller::WarmUp> warm = caller.warm_up();
+  scout = {};
+  if (attempt.stop_requested()) return fail("it lost a warm-up, and answered a later one");
   if (!warm) return tl::unexpected(warm.error());
-  patience_ = config_.timeout;
+  was_warm_ = true;
   TRY(client.prepare());
   std::unique_lock lock(mutex_);
   connected_ = true;
@@ -90,10 +109,11 @@ Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop
   lock.unlock();
   events_.ready(warm->output.version().name());
   Result<> well;
-  while (well && !stop.stop_requested()) {
+  while (well && !attempt.stop_requested()) {
     lock.lock();
     replica_ = client.replica();
-    called_.wait_for(lock, stop, kProbeAfter, [&] { return call_ || must_reconnect_; });
+    called_.wait_for(lock, attempt.get_token(), kProbeAfter,
+                     [&] { return call_ || must_reconnect_; });
     const bool called = call_.has_value();
     if (std::exchange(must_reconnect_, false)) client.hang_up();
     lock.unlock();

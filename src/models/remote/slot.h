@@ -49,7 +49,7 @@ class Slot {
   };
 
   void run(const std::stop_token& stop);
-  Result<> serve(Client& client, Caller& caller, const std::stop_token& stop);
+  Result<> serve(Client& client, Caller& caller, const std::stop_source& attempt);
   Result<> make_call(Caller& caller);
   // Frees the slot for the next call, and ends the present one if there is one.
   void finish(const Result<server::ModelOutputs>& outputs, Duration held = {});
@@ -58,9 +58,7 @@ class Slot {
   Echoes& echoes_;
   EarlyInputs& early_;
   Events events_;
-  // With a warm-up. Once the model has answered, a silent one may have been lost. It may also wait
-  // for a model that is starting anew, so each try waits twice as long as the last.
-  Duration patience_ = config_.warm_up_timeout;
+  bool was_warm_ = false;
   std::mutex mutex_;
   std::condition_variable_any called_;
   bool connected_ = false;

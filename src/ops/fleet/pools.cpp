@@ -155,11 +155,13 @@ bool tells_demand(const States& states) {
 std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
   std::map<std::string, SlotsWanted> wanted{{"any", {}}};
   std::map<std::string, double> heard, serving, fixed;
-  double unpinned = 0;
+  SlotsWanted unpinned;
   for (const RelayState& relay : states.relays()) {
     for (const Wanted& some : relay.wanted()) {
-      (some.model_version().empty() ? unpinned : wanted[as_text(some.model_version())].all) +=
-          some.slots();
+      SlotsWanted& sum =
+          some.model_version().empty() ? unpinned : wanted[as_text(some.model_version())];
+      sum.all += some.slots();
+      sum.elastic += some.of_replicas();
     }
     for (const ServerState& server : relay.servers()) {
       if (server.model_version().empty() || is_silent(server) || server.leaving()) continue;
@@ -179,13 +181,15 @@ std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
   // Or a bad spell of every server would scale their pool to nothing.
   if (sum_of(serving) == 0) serving = heard;
   const double all_serving = sum_of(serving);
-  if (all_serving == 0) wanted["any"].all += unpinned;
+  if (all_serving == 0) wanted["any"].all += unpinned.all;
   for (const auto& [version, slots] : serving) {
-    wanted[version].all += unpinned * slots / std::max(all_serving, 1.0);
+    const double share = slots / std::max(all_serving, 1.0);
+    wanted[version].all += unpinned.all * share;
+    wanted[version].elastic += unpinned.elastic * share;
   }
   double elastic = 0;
   for (auto& [version, slots] : wanted) {
-    elastic += slots.elastic = std::max(0.0, slots.all - fixed[version]);
+    elastic += slots.elastic = std::max(slots.elastic, slots.all - fixed[version]);
   }
   const double most = most_elastic_slots(states);
   for (auto& [version, slots] : wanted) slots.elastic *= most / std::max(elastic, most);

@@ -119,11 +119,14 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_least_round_trip_us(view.least_round_trip / 1us);
     server.set_loss(static_cast<float>(view.loss));
     server.set_path_unknown(view.path_unknown);
+    server.set_cut_short(view.cut_short);
   }
   for (const auto& [version, slots] : snapshot.view.slots_wanted) {
     Wanted& wanted = *state.add_wanted();
     wanted.set_model_version(version);
     wanted.set_slots(static_cast<float>(slots));
+    if (const auto& only = snapshot.view.replica_slots_wanted; only.contains(version))
+      wanted.set_of_replicas(static_cast<float>(only.at(version)));
   }
   for (const auto& [versions, sums] : snapshot.view.shadows) {
     ShadowTotals& totals = *state.add_shadows();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "relay/plans/request.h"
 
 namespace leash::relay {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 // Plans whose length changes by this share call for a new prospect.
 constexpr double kLengthMoved = 0.1;
 // A call that keeps its slot long past its budget costs the others, and counts as so many late
-// ones. It counts as more if the model has never answered that order.
+// ones. It counts as more if the model has never answered that order, or the frame filled the
+// server's link.
 constexpr int kOverrun = 2;
 constexpr int kUntriedOverrun = 4;
 
@@ -29,10 +31,12 @@ void add_lately(ServerLink& server, const RobotLink& robot, const Job& job, bool
 
 // True if the robot's frames are at fault.
 bool add_late_call(RobotLink& robot, const ServerLink& server, const Job& job) {
-  if (job.lost || job.held_up) return false;
+  const bool on_its_way = job.lost || job.held_up;
+  if (on_its_way && !is_bulky(robot, server)) return false;
   const bool is_alone = robot.is_late_alone(server.last_timely);
+  if (on_its_way && is_alone && !job.overdue) ++robot.standing.undelivered;
   // A server that is probed may well be late with any frame.
-  if (job.probe || !has_been_of_use(server)) return is_alone;
+  if ((job.probe && robot.servable()) || !has_been_of_use(server)) return is_alone;
   Standing& standing = robot.standing;
   if (standing.late_calls == 0) standing.late_since = job.sent;
   if (!job.overdue) standing.late_calls = std::min(standing.late_calls + 1, 2);
@@ -69,7 +73,10 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
   const bool is_late = outcome == Outcome::kLate || outcome == Outcome::kGivenUp;
-  if (outcome == Outcome::kInTime) standing.late_calls = 0;
+  if (outcome == Outcome::kInTime) {
+    standing.late_calls = standing.undelivered = 0;
+    server.timely_bytes = robot.frame_bytes();
+  }
   const bool is_slow_frame = is_late && add_late_call(robot, server, job);
   if (!result.lacks_input && !is_slow_frame) {
     if (!job.overdue && (wrong || outcome == Outcome::kInTime))
@@ -82,8 +89,15 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   if (outcome == Outcome::kRecalled || job.overdue) return;
   if (!job.probe) standing.rejected = outcome == Outcome::kRejected;
   if (outcome == Outcome::kInTime) return succeed(now, server, robot, result.plan_s);
-  if (!wrong) return add_failure(now, robot, server, job, wire::TOO_LATE, Standing::kLateWeight);
+  if (!wrong) {
+    const int times = standing.undelivered > 0 ? kUntriedOverrun : 1;
+    return add_failure(now, robot, server, job, wire::TOO_LATE, times * Standing::kLateWeight);
+  }
 
+  if (result.lacks_input && robot.has(server.inputs())) {
+    standing.lacked[server.inputs().sensors] = now;
+    robot.prospect.generation = 0;
+  }
   if (!answerable && !result.lacks_input) {
     auto& charges = standing.charges;
     if (charges.size() == charges.capacity()) charges.erase(charges.begin());

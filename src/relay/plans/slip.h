@@ -20,8 +20,10 @@ class Slip {
       least_rad_ = std::abs(beyond_rad);
       is_lost_ = false;
     } else {
-      is_lost_ = least_rad_ < kBesideRad && slip_rad > (is_lost_ ? kMostRad / 2 : kMostRad);
+      is_lost_ = settles_for_ == 0 && slip_rad > (is_lost_ ? kMostRad / 2 : kMostRad);
     }
+    if (least_rad_ > kBesideRad) settles_for_ = kPathsToSettle;
+    if (beyond_rad == 0 && settles_for_ > 0) --settles_for_;
   }
 
   [[nodiscard]] bool is_lost() const { return is_lost_; }
@@ -29,7 +31,10 @@ class Slip {
  private:
   static constexpr double kMostRad = 0.5;
   static constexpr double kBesideRad = 0.6;  // The robot drives round to a path that begins there.
+  // It may then swing across that path, until so many have been within its reach.
+  static constexpr int kPathsToSettle = 16;
 
+  int settles_for_ = 0;
   double last_rad_ = 0;
   double least_rad_ = 0;  // Since the path went out of reach on that side.
   bool is_lost_ = false;

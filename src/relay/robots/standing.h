@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <map>
 
 #include "relay/doubling.h"
 #include "relay/robots/account.h"
@@ -51,8 +52,10 @@ struct Standing {
   bool rejected = false;  // The model rejected its last frame.
   int late_calls = 0;     // In a row.
   Instant late_since;     // When the first of those was sent.
+  int undelivered = 0;    // Frames in a row that were late on their way to a server.
   std::uint32_t instruction = 0;
-  bool answered = false;  // The model has answered that instruction.
+  bool answered = false;                    // The model has answered that instruction.
+  std::map<std::uint32_t, Instant> lacked;  // When a frame last lacked those Inputs::sensors.
   Doubling boots;
 };
 

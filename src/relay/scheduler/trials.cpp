@@ -21,6 +21,10 @@ constexpr int kMostCopies = 3;
 // On a full tier a trial costs more than its slot time: the frame that it holds up brakes a robot.
 // That is seldom worth it for a robot whose limits no plan has ever kept.
 Duration trial_period(const RobotLink& robot, const Tier& tier) {
+  // A frame that fills the way to a server holds up every other, however many slots are spare.
+  if (robot.standing.undelivered > 0 &&
+      std::ranges::any_of(tier.members(), [&](auto* server) { return is_bulky(robot, *server); }))
+    return std::min(robot.standing.undelivered * kUsualTrialPeriod, kLongestTrialPeriod);
   const Breaker& breaker = robot.standing.versions.of(tier.version).breaker;
   const bool unsuited = !robot.standing.proven && breaker.cause() == wire::OVER_LIMITS;
   if (!unsuited || tier.needed == 0 || RetryBudget::has_spare_slot(tier)) return kUsualTrialPeriod;
@@ -75,7 +79,8 @@ void review_breakers(RobotLink& robot, const Pool& pool, bool faster) {
   for (const Option& option : robot.prospect.options) {
     const Tier* tier = pool.tier(option.tier);
     if (tier == nullptr) continue;
-    if (faster && standing.versions.of(tier->version).breaker.cause() == wire::TOO_LATE) {
+    if (faster && standing.undelivered == 0 &&
+        standing.versions.of(tier->version).breaker.cause() == wire::TOO_LATE) {
       standing.versions[tier->version].breaker.forgive();
     }
     standing.lost &= standing.versions.fails(tier->version);
@@ -111,8 +116,9 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   const bool needs_fallback = !robot.servable() || robot.would_crawl() || robot.pin().out();
   const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.probes.stranded();
   const auto may_probe = [&](const ServerLink& due) {
+    if (due.due_for_probe == kNever && robot.standing.late_calls > 0) return false;
     if (waits && due.due_for_probe > now - kProbeLeftFor) return false;
-    if (robot.servable() && !robot.has_one_of(due.tasks())) return false;
+    if (robot.servable() && !robot.has(due.inputs())) return false;
     const bool suits =
         robot.prefers(due.model_version()) ||
         (needs_fallback && due.model_version() == robot.profile().fallback_version());

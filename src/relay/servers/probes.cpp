@@ -24,7 +24,10 @@ void Probes::sweep(Instant now) {
     if (!server.serving(now)) continue;
     const bool due = server.idle() > 0 && is_due(now, server);
     server.due_for_probe = due ? std::min(server.due_for_probe, now) : kNever;
-    if (due) due_.push_back(server.channel.link());
+    // Robots whose frames are slow for the model could take every probe that falls due.
+    // A lone slot is kept for that probe.
+    if (due || (stranded_ && server.has_slow_frame && server.slots() > 1))
+      due_.push_back(server.channel.link());
   }
   std::ranges::sort(due_, std::greater(),
                     [&](LinkId link) { return std::pair(pool_.find(link)->called(), link); });

@@ -38,6 +38,7 @@ class BatchProof {
   [[nodiscard]] bool may_drive() const { return size_ >= kLeastBatch && !is_suspended(); }
   // Too few batches have had every row checked. Meanwhile a real batch must hold each frame twice.
   [[nodiscard]] bool is_on_probation() const { return needs_order_ && passed_ < kLeastChecks; }
+  [[nodiscard]] int copies() const { return is_on_probation() ? 2 : 1; }
   [[nodiscard]] int checks_left() const { return kLeastChecks - passed_; }
   // The frames so far were made up. The largest size must pass with real ones before any drives.
   void forget_frames();
@@ -115,7 +116,6 @@ class BatchProof {
     int passes = 0;
   };
 
-  [[nodiscard]] int copies() const { return is_on_probation() ? 2 : 1; }
   [[nodiscard]] bool has_suspects() const { return !suspects_.empty(); }
   [[nodiscard]] bool is_open() const { return flaw_ && !flaw_->is_confirmed; }
   [[nodiscard]] bool wants_repeat() const;

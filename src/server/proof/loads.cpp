@@ -74,13 +74,15 @@ int Loads::proved_rows() const {
     const BatchProof& proof = entry.limit.proof();
     if (is_reachable(entry)) size = std::min(size, proof.may_drive() ? proof.size() : 1);
   }
-  return std::max(1, (size - likely_limit().proof().known_rows()) / (is_on_probation() ? 2 : 1));
+  return std::max(1, (size - likely_limit().proof().known_rows()) / copies());
 }
 
-bool Loads::is_on_probation() const {
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return is_reachable(entry) && entry.limit.proof().is_on_probation();
-  });
+int Loads::copies() const {
+  int copies = 1;
+  for (const Entry& entry : entries_) {
+    if (is_reachable(entry)) copies = std::max(copies, entry.limit.proof().copies());
+  }
+  return copies;
 }
 
 bool Loads::covers(const ModelRow& row) const {

@@ -45,7 +45,7 @@ class Loads {
   // As BatchLimit's and BatchProof's, of all the loads that a call may reach.
   [[nodiscard]] int offered_rows() const;
   [[nodiscard]] int proved_rows() const;
-  [[nodiscard]] bool is_on_probation() const;
+  [[nodiscard]] int copies() const;
   [[nodiscard]] bool covers(const ModelRow& row) const;
   void on_real_call(int rows);
   void doubt(int rows);

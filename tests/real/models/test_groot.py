@@ -94,3 +94,7 @@ def test_check_names_each_input_that_lacks_the_models_past_moments(site):
     status, said = check(site, WithHistory(by_number, KEYS), STOCK)
     assert status == 2 and "set model.image.frames = 2" in said, said
     assert '["state", "number"] at 2 moments, but only the main camera' in said
+    status, said = check(site, WithHistory(by_number, {**KEYS, "video": [*KEYS["video"], "aft"]}),
+                         STOCK + '\n[[model.views]]\ncamera = "aft"\nname = ["video", "aft"]\n')
+    assert status == 2 and ('["video", "aft"] at 2 moments, but only the main camera has a '
+                            'history: have the policy repeat that input') in said, said

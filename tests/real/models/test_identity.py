@@ -239,6 +239,21 @@ def test_a_refusal_of_the_metadata_is_not_remembered(site):
     assert says(site, server, "is an ensemble")
 
 
+def test_a_gateway_with_no_metadata_is_seldom_asked_for_it(site):
+    class Bare(Handler):
+        def do_GET(self):
+            asked.append(self.path)
+            self.reply(200 if self.path.endswith("/ready") else 404, {})
+
+    asked, calls = [], []
+    model = Kserve(lambda _: calls.append(1) or {"actions": steady(0.5)})
+    model.http.RequestHandlerClass = Bare
+    site.server(model.url, slots=1)
+    site.robot().drives()
+    assert wait_for(lambda: len(calls) > 24, 30)
+    assert sum(not path.endswith("/ready") for path in asked) < len(calls) / 2
+
+
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     model = Kserve(slow(0.05, steady(0.5)), version="nav-7")
     site.server(model.url, SMALL + 'version = "mine"')

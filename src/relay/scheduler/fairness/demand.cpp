@@ -30,6 +30,7 @@ constexpr float kFirstSlot = 0.25;
 constexpr int kSlotsOfASmallPool = 8;
 constexpr Duration kWrongFor = 2s;
 constexpr Duration kTriedAgainAfter = 4s;
+constexpr Duration kTurnOfAPin = 4s;
 constexpr double kNearlyAll = 0.95;  // Like slots differ a little in worth.
 
 // A robot that no tier can serve may be at fault itself. It must not make its site plead for ever
@@ -70,12 +71,11 @@ bool is_awaited(const Pool& pool, const ServerLink& server) {
          pool.slots({}) <= std::ssize(pool.servers()) * server.slots() / 2;
 }
 
-}  // namespace
-
-std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool) {
+std::map<std::string, double> wanted_by(const auto& counts, Instant now, const Fleet& fleet,
+                                        const Pool& pool) {
   std::map<std::string, double> wanted;
   for (const RobotLink& robot : fleet.robots()) {
-    if (!robot.attached()) continue;
+    if (!robot.attached() || !counts(robot)) continue;
     const std::string& pin = robot.profile().model_version();
     double& of_pin = wanted[pin];
     if (!robot.wanting(now)) continue;
@@ -85,6 +85,26 @@ std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, cons
   }
   for (auto& [version, slots] : wanted) slots = std::ceil(slots);  // They are lent whole.
   return wanted;
+}
+
+}  // namespace
+
+std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool) {
+  return wanted_by([](const RobotLink&) { return true; }, now, fleet, pool);
+}
+
+std::map<std::string, double> replica_slots_wanted(Instant now, const Fleet& fleet,
+                                                   const Pool& pool) {
+  std::vector<Inputs> fixed;
+  for (const ServerLink& server : pool.servers()) {
+    if (server.pool.empty() && server.serving(now) &&
+        std::ranges::count(fixed, server.inputs()) == 0)
+      fixed.push_back(server.inputs());
+  }
+  const auto suits_none = [&](const RobotLink& robot) {
+    return std::ranges::none_of(fixed, [&](Inputs inputs) { return robot.has(inputs); });
+  };
+  return wanted_by(suits_none, now, fleet, pool);
 }
 
 double Demand::Claim::wanted() const { return slots / kHeadroom; }
@@ -129,11 +149,35 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
     const std::string& pin = robot.profile().model_version();
     if (!pin.empty()) pinned_[pin].add(robot, need);
     if (robot.prospect.version != pin) pinned_[robot.prospect.version].add(robot, need);
+    // It cannot move to a fallback that has never been timed, and that takes a slot.
+    const std::string& fallback = robot.profile().fallback_version();
+    if (!fallback.empty() && !robot.on_fallback() && (!robot.servable() || robot.would_crawl()))
+      pinned_[fallback].add(robot, need);
   }
+  stranded_ = pool.probes.stranded();
+  choose_next_pin(now, pool);
   useless_tiers_ = 0;
   for (const Tier& tier : pool.tiers())
     useless_tiers_ |= all_.robots > 0 ? tier.bit() & ~useful : 0;
   in_line_.add(std::min(kMostInLine, in_line / std::max(1.0, all_.robots)), kSweepsInMean);
+}
+
+void Demand::choose_next_pin(Instant now, const Pool& pool) {
+  if (!next_pin_.empty() && pool.lent(next_pin_) > 0) turn_ends_ = now + kTurnOfAPin;
+  next_pin_.clear();
+  std::erase_if(pin_served_, [&](const auto& pin) { return !pinned_.contains(pin.first); });
+  Instant longest = now;
+  for (const auto& [pin, claim] : pinned_) {
+    Instant& served = pin_served_.try_emplace(pin, Instant::min()).first->second;
+    const auto could_serve = [&, &version = pin](const ServerLink& server) {
+      return server.shared() && server.serving(now) && server.model_version() == version &&
+             is_worth_a_try(server);
+    };
+    if (pool.lent(pin) > 0 || std::ranges::none_of(pool.servers(), could_serve)) served = now;
+    if (now < turn_ends_ || served >= longest) continue;
+    longest = served;
+    next_pin_ = pin;
+  }
 }
 
 double Demand::share_of(const RobotLink& robot, const Pool& pool) const {
@@ -166,6 +210,9 @@ void Demand::describe(const Pool& pool, const ServerLink& server, wire::Need& ne
   if (lent < wanted() && is_awaited(pool, server)) need.set_level_with_one_less(-1);
   if (!server.shared()) return;
   *need.mutable_site() = plea_to(pool, server);
+  // One slot is enough to show a mend. Other sites may be able to use the rest.
+  if (site_need(server.heard(), pool).useless() > 1 && is_useless(server.heard(), server))
+    need.mutable_site()->set_wanted(0);
   need.mutable_site()->set_servers(
       need_for(0, server.heard(), pool, server.model_version()).servers());
 }
@@ -177,9 +224,9 @@ void Demand::on_offer(ServerLink& server) {
 bool Demand::is_useless(Instant now, const ServerLink& server) const {
   if (drives_nobody(server)) return true;
   if (server.tier == nullptr) return false;  // It has yet to be timed.
-  // Only another server's answer can show whether the site's own are at fault.
+  // Only another server's answer can show whether one that fails is at fault.
   return (useless_tiers_ & server.tier->bit()) != 0 ||
-         (!server.shared() && server.bad_since < now - kWrongFor);
+         ((!server.shared() || stranded_) && server.bad_since < now - kWrongFor);
 }
 
 // Only a call shows a mend, and that takes a slot.
@@ -237,7 +284,7 @@ wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const
     if (is_worse_off(0)) {
       // They would give a slot of another version for it.
       const bool trades = borrows_other_than(version, server.heard(), pool) &&
-                          (own.held() == 0 || is_worse_off(kNearlyAll * server.worth()));
+                          (version == next_pin_ || is_worse_off(kNearlyAll * server.worth()));
       if (trades || trades_useless) offer_trade(own);
       return own;
     }

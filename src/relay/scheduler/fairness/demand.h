@@ -15,6 +15,9 @@ namespace leash::relay {
 // What an elastic pool should have, by the version that robots are pinned to. Robots for which
 // there is no server at all ask for one slot, since nothing shows yet how many they need.
 std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, const Pool& pool);
+// Likewise, for the robots whose frames only a pool's replicas take.
+std::map<std::string, double> replica_slots_wanted(Instant now, const Fleet& fleet,
+                                                   const Pool& pool);
 
 class Demand {
  public:
@@ -44,6 +47,7 @@ class Demand {
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };
 
+  void choose_next_pin(Instant now, const Pool& pool);
   // Its slots can drive none of the robots that want plans.
   [[nodiscard]] bool is_useless(Instant now, const ServerLink& server) const;
   // These two are of that version, or if it is empty, of all.
@@ -61,6 +65,11 @@ class Demand {
   FadingMean<> in_line_;             // The share of its robots that stand for want of slots.
   double standing_by_ = 0;
   std::map<std::string, Claim> pinned_;
+  bool stranded_ = false;  // As Probes::stranded().
+  // Under a cap, pins may have to take turns at a slot.
+  std::map<std::string, Instant> pin_served_;  // When each last had one.
+  std::string next_pin_;                       // It may take another's last.
+  Instant turn_ends_ = Instant::min();
   std::map<std::string, Claim> by_version_;  // That plans for them now. Empty stands for any.
 };
 
