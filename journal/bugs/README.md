@@ -113,6 +113,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A sampling model's swapped rows drove](batch-proof-noise-and-echo.md) | fixed |
 | [A server loses rows of a batch, or starts without them](batch-rows-lost-in-backlog.md) | fixed |
 | [A server's own batch curve made capacity read up to 30% low](server-curve-counts-known-row-twice.md) | fixed |
+| [A slow batching model that started under load kept to single calls](first-batches-never-come.md) | fixed |
 | [Batches were proved, for good, on the first robot's frames](batch-proof-first-robot-only.md) | fixed |
 | [Batches with no known row gave robots each other's plans](unwatched-batch-crosses-plans.md) | fixed |
 | [No relay asked for the batches that would have made batches cheap](first-batches-priced-out.md) | fixed |
@@ -127,12 +128,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
-| [Robots whose frames are slow for the model strand the others](slow-robots-strand-the-others.md) | open |
 | [A canary that was late, or hung, stranded its robots beside an idle fallback](slow-pin-never-falls-back.md) | fixed |
 | [A pause of the model was held against the robots that were in turn](model-pause-benches-robot.md) | fixed |
 | [A quick server that failed half of its calls kept most of the work](half-wrong-server-keeps-its-work.md) | fixed |
 | [A quick server that was filed with slower ones was never called again](buried-server-never-timed.md) | fixed |
 | [A quick, wrong server took all of a new robot's trials](wrong-server-never-blamed.md) | fixed |
+| [A robot crept where only some servers took its cameras or state](robot-creeps-among-servers-with-other-inputs.md) | fixed |
 | [A robot some of whose calls hung took the pool](sometimes-slow-robot-takes-the-pool.md) | fixed |
 | [A robot that a broken server had failed stood long after, on a full pool](missed-trials-bench-robot.md) | fixed |
 | [A robot whose plans were all invalid cost the others metres](invalid-plans-cost-others-metres.md) | fixed |
@@ -145,11 +146,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [On an ample pool of two speeds, a failed robot was tried only every 15 s](rare-trials-on-ample-pool.md) | fixed |
 | [One robot whose calls were slow took the pool from the rest](slow-trials-eat-the-pool.md) | fixed |
 | [One robot's bad instruction cost the others two thirds of their metres](one-bad-instruction-stalls-all.md) | fixed |
+| [One robot's large frames made the others crawl](one-robots-large-frames-stall-the-rest.md) | fixed |
 | [One server that rejected every frame took the fleet down](rejecting-server-never-blamed.md) | fixed |
 | [One slow robot made status call every server too slow](slow-robot-blamed-on-servers.md) | fixed |
 | [One unanswered retest idled a server for two minutes](lost-trial-holds-server.md) | fixed |
 | [Plans that were too short stranded a pinned robot, even after the mend](short-plans-strand-canary.md) | fixed |
 | [Robots that parked between short trips took more than their share](parking-takes-extra-share.md) | fixed |
+| [Robots whose frames are slow for the model strand the others](slow-robots-strand-the-others.md) | partly fixed |
 | [The trials of failing robots filled a pool, and a sound robot stood](cheap-trials-fill-pool.md) | fixed |
 | [Useless servers cost a third of the metres long after they had been left out](useless-servers-teach-their-tier.md) | fixed |
 | [Useless servers took every probe](probes-skip-good-server.md) | fixed |
@@ -471,7 +474,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | note | status |
 | --- | --- |
 | [A slow spell left a wide server with a slot or two](slow-spell-narrows-server.md) | open |
-| [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | open |
 | [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
 | [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
@@ -495,6 +497,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A steered robot drove off a waypoint path that was too tight for it](steered-robot-takes-too-tight-waypoints.md) | fixed |
 | [A steered robot widened any turn that its relay passed on](steered-robot-widens-old-relays-turns.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
+| [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | fixed |
 | [A very slow shadow was called unusable, and never late](slow-shadow-called-unusable.md) | fixed |
 | [A waypoint path that needed more than `max_turn_rate` was not slowed](waypoints-over-turn-limit-run-wide.md) | fixed |
 | [A waypoint plan's first turn never drove](waypoints-turn-skipped.md) | fixed |
@@ -897,11 +900,16 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A relay that lies passes its site's cap](lying-relay-passes-its-cap.md) | open |
 | [A canary server never reached the seventh site](seventh-site-never-gets-version.md) | fixed |
 | [A region's status called an unseen site well, and blamed the wrong things](region-status-misleads.md) | fixed |
+| [A scaler was told to remove the only pool that took goal images](pool-that-drives-all-is-not-wanted.md) | fixed |
+| [A site at its cap kept a replica whose plans were wrong](capped-site-keeps-wrong-replica.md) | fixed |
 | [A site borrowed slots of a version that its robots could not use](site-borrows-useless-version.md) | fixed |
+| [A site whose calls all failed took four times its plan](failing-site-takes-the-others-slots.md) | fixed |
 | [A site's relays never met, and the region's status did not say so](site-relays-never-meet.md) | fixed |
 | [A small site stayed on one far slot, while smaller sites kept two](small-site-keeps-one-slot.md) | fixed, but for a site with one near and one far slot |
 | [A split site kept twice its cap](split-site-passes-its-cap.md) | fixed |
+| [More pins than slots kept a site over its cap](two-pins-keep-site-over-its-cap.md) | fixed |
 | [Revoking a shared key did less or more than it said](shared-key-revoked-in-part.md) | fixed |
+| [Robots whose pin failed stood beside an idle fallback](shared-fallback-is-never-borrowed.md) | fixed |
 | [Servers that drove nobody hid the need for replicas](dead-server-takes-share-of-slots-wanted.md) | fixed |
 | [Slots that drove nobody used up a site's cap and its reserve](capped-site-keeps-useless-slot.md) | fixed |
 
@@ -997,6 +1005,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The missed-ticks alert came back after a lost scrape](missed-ticks-alert-returns.md) | fixed |
 | [The page could not list the robots that did not obey](cannot-list-robots-that-do-not-obey.md) | fixed |
 | [The pool's line gave a wrong count when one version was short](short-version-wrong-advice.md) | fixed |
+| [The time at which calls were given up passed for the model's](given-up-calls-pass-for-latency.md) | fixed |
 | [The verdict can stay green when half of the answers are late](half-late-answers-stay-green.md) | fixed |
 | [Two relays with one name hid half of the fleet](two-relays-one-name.md) | fixed |
 | [Two watchers kept a dead fleet driving](two-watchers-keep-dead-fleet-driving.md) | fixed |

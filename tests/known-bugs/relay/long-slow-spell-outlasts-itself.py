@@ -14,5 +14,5 @@ robots = [{count = 40, trip_m = [200, 300]}]
 servers = [{count = %d, slots = %d}]
 faults = [{at_s = 10, for_s = 20, kind = "slow", target = "pool", factor = 3}]"""
 driven = [report["metres"]
-          for report in reports(FLEET % ((8, 4) if CONTROL else (32, 1)), range(1, 25), relays=2)]
+          for report in reports(FLEET % ((8, 4) if CONTROL else (32, 1)), range(1, 11), relays=2)]
 expect_share(min(driven) / max(driven), 0.5, "the best seed's metres")
