@@ -119,7 +119,7 @@ TEST(Monitor, AServerThatTwoRelaysKnowCountsOnce) {
   monitor.update({}, 0, round);
   EXPECT_EQ(status_json(monitor.fleet(), monitor.findings())["models"].dump(),
             R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,"unheard":0,"late":0,)"
-            R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":null,)"
+            R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":null,"cut_short":false,)"
             R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0,"recalled":0,)"
             R"("unanswered":0},)"
             R"("pinned_robots":0}])");
