@@ -577,6 +577,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A site that missed a hold got it only from a watcher with a key](cut-off-site-needs-a-watcher.md) | open |
 | [Relays that were restored from before a third joined steered through its hold](restore-from-before-third-relay-steers.md) | open |
 | [The hold of an earlier release's key for one site reached every site](old-site-keys-hold-reaches-region.md) | open |
+| [The watcher carried a revoked key's hold once its owner had a new key](watcher-carries-replaced-keys-hold.md) | open |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
 | [A ROS pin that a new config had ended came back](ended-pin-returns-over-config.md) | fixed |
 | [A ROS robot's waits were called a local stop](missing-stop-node-is-called-a-local-stop.md) | fixed |
@@ -781,7 +782,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
 | [The history called an order lifted while a site still had it](history-calls-standing-order-lifted.md) | fixed |
 | [The watcher carried a revoked key's hold](watcher-carries-revoked-keys-hold.md) | fixed |
-| [The watcher carried a revoked key's hold once its owner had a new key](watcher-carries-replaced-keys-hold.md) | fixed |
 | [The watcher freed a new site that lacked an older release's hold](watcher-frees-new-site-under-old-hold.md) | fixed |
 | [The watcher took 3 s for each order](watcher-takes-three-seconds-an-order.md) | fixed |
 | [Two sites that returned together held no robot](two-returning-sites-hold-nobody.md) | fixed |

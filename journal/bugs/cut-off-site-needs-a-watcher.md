@@ -18,3 +18,6 @@ every site, with no setting that allows it. A site that shares no server [still 
 
 **Cost.** 8 bytes in the order for each site, and about 15 more. With 40 sites, about 120 such limits fit in a book, where 700
 did.
+
+A model testing this fix had a restarted server bring a lifted hold from its file. A server now offers only the orders of sites that it
+has heard in this boot: `test_a_shared_server_that_restarts_brings_no_order_from_its_file`.

@@ -8,7 +8,8 @@ Area: orders. Status: open.
 
 **Cause.** The keyring's address is silent from inside, as is that of a first relay which is down.
 
-**Fix.** Shared servers and operators say by which address they have reached the relay. It saves that address as its own. Until
-one has come, [it cannot tell](../what-no-relay-can-know.md).
+**Fix.** None. [One was built](../paths/three-guesses-about-orders.patch), and undone. Shared servers and operators said by which
+address they had reached the relay, which saved that address as its own. But two relays behind one fail-over address then each
+steered alone, and a robot drove 2.8 m under a confirmed hold. An arrival does not prove that an address leads nowhere else.
 
-**Test.** `test_a_lone_relay_learns_its_outer_address_from_whoever_comes_by_it`.
+**Test.** `tests/known-bugs/tools/keyrings-outer-address-fails-orders.py`.

@@ -8,7 +8,8 @@ Area: orders. Status: open.
 
 **Cause.** That key's file does not say that it is for chosen sites.
 
-**Fix.** The relay says so from its keyring, as it hands out the order's id. If that keyring is older than the key, no node knows:
-a key for all sites from before York joined has the same bits, and its hold must spread.
+**Fix.** None. [One was built](../paths/three-guesses-about-orders.patch), and undone. The relay said from its keyring that the
+key is narrow. But a restored master's keyring said that of a key for all sites, whose hold then stayed at one site while another
+drove.
 
-**Test.** `test_the_watcher_leaves_the_hold_of_an_earlier_releases_narrow_key_at_its_site`.
+**Test.** `tests/known-bugs/orders/old-site-keys-hold-reaches-region.py`.

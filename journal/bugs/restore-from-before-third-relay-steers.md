@@ -20,3 +20,6 @@ looks just like a new relay that joins. The model assumes that a server comes fi
 
 **Cost.** A relay that restarts waits if every server lists a dead address that no member or retired relay accounts for. Each
 server sends its list every 2 s, about 25 bytes for each relay.
+
+A model testing this fix found that any name in `retired` excused one stranger. A retired relay now explains only its known addresses.
+One DNS name for all relays still counts as one relay, since its silent addresses may be second ones. Older servers send no list.

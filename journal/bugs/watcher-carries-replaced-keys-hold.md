@@ -1,6 +1,6 @@
 # The watcher carried a revoked key's hold once its owner had a new key
 
-Area: orders. Status: fixed.
+Area: orders. Status: open.
 
 **Found by** a model testing a region's orders.
 
@@ -8,8 +8,8 @@ Area: orders. Status: fixed.
 
 **Cause.** An order named its giver, but not the giver's key.
 
-**Fix.** A region's order has its key's generation, and the relay compares that with what it has revoked.
+**Fix.** None. [One was built](../paths/three-guesses-about-orders.patch), and undone. The relay refused a copy whose key's
+generation it had revoked. But a rightful hold then never reached a site once its giver's key was renewed with `--keep-newest`,
+and robots drove. The keyring is the same in both cases, and no clock tells whether the order came first.
 
-**Test.** `test_a_missed_hold_arrives_by_itself_unless_its_key_was_replaced`.
-
-**Cost.** After `revoke --keep-newest`, an order of the older key needs `repeat` to reach a site that lacks it.
+**Test.** `tests/known-bugs/orders/watcher-carries-replaced-keys-hold.py`.

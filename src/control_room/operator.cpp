@@ -106,8 +106,7 @@ class Call {
   }
 
   [[nodiscard]] bool is_for_region(const std::string& site) const {
-    return site.empty() && !key_.passes.empty() && !key_.only_these_sites &&
-           !messenger_.is_key_narrow();
+    return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
   }
 
  private:

@@ -21,7 +21,6 @@ Carrier::Carrier(const Store& store) : save_(store.save) {
     site.sure = kept.edition().sure();
     for (const wire::SealedEdition& sealed : kept.sealed()) site.add(sealed);
   }
-  gather_warranted();
 }
 
 bool Carrier::Site::add(const wire::SealedEdition& sealed) {
@@ -52,9 +51,10 @@ bool Carrier::Site::add(const wire::SealedEdition& sealed) {
 
 wire::OrderNews Carrier::take(const std::string& site, const wire::OrderNews& news) {
   Site& own = sites_[site];
-  if (!news.editions().empty() && own.add(news.editions(0))) {
-    save();
-    gather_warranted();
+  if (!news.editions().empty()) {
+    const bool changed = own.add(news.editions(0));
+    if (changed) save();
+    if (!std::exchange(own.heard, true) || changed) gather_warranted();
   }
   wire::OrderNews answer;
   fill(site, *answer.mutable_mark());
@@ -77,7 +77,7 @@ void Carrier::gather_warranted() {
   ++changes_;
   for (const Site& site : std::views::values(sites_)) {
     for (const wire::Order& order : site.book.orders()) {
-      if (order.warrants().empty()) continue;
+      if (!site.heard || order.warrants().empty()) continue;
       // The warrants are for the order as it was first given.
       wire::Order& first = warranted_.try_emplace(id_of(order), order).first->second;
       if (!first.first_by().empty()) first.mutable_given()->set_by(first.first_by());

@@ -45,6 +45,7 @@ class Carrier {
     std::vector<Copy> copies;  // None covers another, so there is one unless relays are apart.
     std::uint64_t covers = 0;
     bool sure = false;
+    bool heard = false;  // In this boot. Until then, its orders may have been lifted long ago.
 
     bool add(const wire::SealedEdition& sealed);  // True if that changes what is saved.
   };

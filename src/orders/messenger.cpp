@@ -160,11 +160,9 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
     }
     dial(now, name, holder.address(), site.lines[holder.address()]);
   }
-  is_key_narrow_ |= report.key_is_narrow();
   if (lacks_id()) {
     if (!report.has_id()) return;
     *errand_.give->mutable_id() = report.id();
-    if (is_key_narrow_) errand_.give->set_regional(false);
     if (errand_.give->regional() && restrains(*errand_.give)) errand_.warrant(*errand_.give);
     if (errand_.roll_call) errand_.roll_call = errand_.give;
     return start_afresh(now);
@@ -202,7 +200,6 @@ void Messenger::dial(Instant now, const std::string& site, const std::string& ad
   line.channel.reset();
   network_.close(line.link);
   line.link = network_.dial_at(site, address);
-  line.address = address;
   line.heard = now;
 }
 
@@ -211,7 +208,6 @@ void Messenger::ask(const Site& site, Line& line) {
   wire::OrderRequest& request = *message.mutable_order_request();
   request.set_number(++requests_);
   request.set_digest(line.book.digest());
-  if (!line.report) request.set_dialled(line.address);
   if (errand_.history) request.set_history(line.history.digest());
   if (errand_.lift) *request.mutable_lift() = *errand_.lift;
   if (errand_.roll_call && !lacks_id()) *request.mutable_roll_call() = *errand_.roll_call;

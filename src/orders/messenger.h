@@ -79,8 +79,6 @@ class Messenger final : public wire::Node {
   [[nodiscard]] std::vector<Findings> findings() const;
   // Lets the relays forget its links. The next errand dials again.
   void hang_up();
-  // Some relay has said so, as in OrderReport. The file of a key of b9fe3438 does not.
-  [[nodiscard]] bool is_key_narrow() const { return is_key_narrow_; }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
   void on_link_down(Instant now, LinkId link) override;
@@ -90,7 +88,6 @@ class Messenger final : public wire::Node {
 
  private:
   struct Line {
-    std::string address;
     bool is_seed = false;
     std::string name;
     LinkId link{};
@@ -132,7 +129,6 @@ class Messenger final : public wire::Node {
   Errand errand_;
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
-  bool is_key_narrow_ = false;
   Instant began_;
   Instant next_round_ = kNever;
 };

@@ -210,6 +210,7 @@ class RestoredQuorum : public Quorum {
 };
 
 TEST_F(RestoredQuorum, AwaitsARelayThatOnlyItsServersList) {
+  options_.retired = {"long-gone"};
   hold_and_restore();
   servers_list_ = listed_;
   expect_a_wait_for_c();

@@ -56,12 +56,11 @@ void RelayHost::set_keyring(io::Keyring keyring) {
 }
 
 void RelayHost::join_region(const io::Keyring& keyring) {
-  std::map<std::string, relay::OperatorKeys> operators;
+  std::set<std::string> revoked;
   for (const auto& [name, node] : keyring.nodes) {
-    if (node.role == wire::Role::kOperator)
-      operators[name] = {node.revoked, node.sharing == io::Sharing::kSomeSites ? node.issued : 0};
+    if (node.role == wire::Role::kOperator && node.revoked >= node.issued) revoked.insert(name);
   }
-  node_.set_region(keyring.region, std::move(operators));
+  node_.set_region(keyring.region, std::move(revoked));
   cluster_ = cluster_of(keyring);
   if (keyring.joined > 0)
     node_.give(now(), orders::joining_hold(keyring.site.name, keyring.joined));

@@ -19,7 +19,6 @@ Members::Members(std::string own_name, std::string own_address, const OrderOptio
       is_alone_(options.catch_up == CatchUp::kAlone),
       keyring_lists_relays_(options.keyring_lists_relays),
       network_(network) {
-  if (keyring_lists_relays_) outer_address_ = options.kept.members().outer_address();
   merge(options.kept.members());
   if (options.kept.has_members()) return;
   // The file of an earlier release has only names, of relays that promised nothing.
@@ -63,7 +62,7 @@ void Members::set_seeds(std::vector<Seed> seeds) {
   seeds_ = std::move(seeds);
   for (const Seed& seed : seeds_) {
     hosts_.insert(seed.host);
-    if (seed.name == own_name_ || seed.host == outer_address_) own_hosts_.insert(seed.host);
+    if (seed.name == own_name_) own_hosts_.insert(seed.host);
     if (Member* member = find_or_add(seed.name)) member->seeds.insert(seed.host);
   }
   count();
@@ -78,18 +77,9 @@ void Members::add_forgotten(const std::string& name) {
 
 void Members::on_listing(const wire::Listing& listing) {
   if (static_cast<std::size_t>(listing.seeds_size()) > wire::kMaxRelays) return;
-  for (const wire::Listing::Seed& seed : listing.seeds()) {
-    if (seed.name() == own_name_) on_reached_at(seed.host());
-  }
   if (listing_ && listing_->seeds().empty()) return;
   listing_ = listing;
   find_strangers();
-}
-
-void Members::on_reached_at(const std::string& host) {
-  if (!keyring_lists_relays_ || hosts_ != std::set{host} || !own_hosts_.insert(host).second) return;
-  outer_address_ = host;
-  count();
 }
 
 void Members::on_greeting(const std::string& name, const std::string& address,
@@ -137,11 +127,9 @@ void Members::add_unmet_relays() {
       keyring_lists_relays_ && hosts.size() > 1 && hosts.size() == hosts_.size();
   if (only_count) met = size();
   for (const std::string& host : hosts | std::views::drop(met)) others_.emplace(host, 0);
-  are_seeds_for_outsiders_ =
-      (only_count && met >= hosts.size()) || hosts_ == std::set{outer_address_};
+  are_seeds_for_outsiders_ = only_count && met >= hosts.size();
   // Before it takes itself to be alone, each address has its say.
   for (const Seed& seed : seeds_) {
-    if (seed.host == outer_address_) continue;
     if (others_.empty() && !has_dialled_all_ && seed.name.empty() && !is_retired(seed.host))
       others_.emplace(seed.host, 0);
   }
@@ -165,7 +153,7 @@ std::string Members::name_at(const std::string& host) const {
 }
 
 std::set<std::string> Members::strangers_in(const wire::Listing& listing) const {
-  std::set<std::string> unlisted(retired_.begin(), retired_.end());
+  std::set<std::string> unlisted;
   for (const std::string& name : std::views::keys(others_)) unlisted.insert(name);
   std::set<std::string> hosts;
   for (const wire::Listing::Seed& seed : listing.seeds()) hosts.insert(seed.host());
@@ -240,7 +228,6 @@ wire::Members Members::news(std::uint32_t own_must_hear) const {
 
 wire::Members Members::kept() const {
   wire::Members kept;
-  kept.set_outer_address(outer_address_);
   for (const auto& [name, member] : known_) {
     wire::Members::Member& entry = *kept.add_members();
     entry.set_name(name);

@@ -34,8 +34,6 @@ class Members {
   void add_forgotten(const std::string& name);
   // A server's. The first that lists only known relays shows that no restore has lost one.
   void on_listing(const wire::Listing& listing);
-  // Another node has found this relay there. It may be a router's, which is silent from inside.
-  void on_reached_at(const std::string& host);
   void on_greeting(const std::string& name, const std::string& address, std::uint32_t must_hear);
   // A retired relay has to save orders for as long as it is heard, since it may steer.
   void on_silence(const std::string& name);
@@ -101,7 +99,6 @@ class Members {
   std::set<std::string> own_hosts_{own_address_};  // They have led to this relay in this boot.
   std::map<std::string, std::uint32_t> others_;
   std::set<std::string> strangers_;
-  std::string outer_address_;
   std::optional<wire::Listing> listing_;  // The last, until one has had no strangers. Then empty.
   bool has_dialled_all_ = false;
   bool config_tells_ = false;

@@ -38,10 +38,4 @@ struct OrderOptions {
   std::function<std::string(const wire::Order&)> warrantor = [](auto&&) { return ""; };
 };
 
-// What a keyring says of one operator's keys, by their generations.
-struct OperatorKeys {
-  std::uint32_t revoked = 0;  // This one and all before it.
-  std::uint32_t narrow = 0;   // This one was issued for chosen sites alone.
-};
-
 }  // namespace leash::relay

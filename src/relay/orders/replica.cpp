@@ -229,8 +229,8 @@ void Replica::save() {
   kept.mutable_members()->set_upgraded(is_upgraded_);
   kept.mutable_aside()->Add(aside_.begin(), aside_.end());
   kept.mutable_robots()->Add(robots_.begin(), robots_.end());
-  has_file_ |= !book_.empty() || !aside_.empty() || !robots_.empty() ||
-               !kept.members().members().empty() || !kept.members().outer_address().empty();
+  has_file_ |=
+      !book_.empty() || !aside_.empty() || !robots_.empty() || !kept.members().members().empty();
   if (!has_file_) return;
   unsaved_since_ = std::min(unsaved_since_, reviewed_);
   options_.save(kept, book_.digest());

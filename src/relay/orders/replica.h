@@ -43,7 +43,6 @@ class Replica {
   bool on_mark(OrderParty& party, const wire::OrderMark& mark);
   void on_server_heard(Instant now, const OrderParty& server);
   void on_listing(Instant now, const wire::Listing& listing);
-  void on_reached_at(const std::string& host) { members_.on_reached_at(host); }
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
   void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
   // From the shared server at that link.

@@ -19,7 +19,7 @@ constexpr std::size_t kMostBytesWithHolds = 64 << 10;
 
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (callers_.size() == kMostCallers) return network_.close(link);
-  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, peer.generation, now});
+  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, now});
 }
 
 wire::Channel* OperatorHandler::channel(LinkId link) {
@@ -50,7 +50,6 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
 
-  parts_.replica.on_reached_at(request.dialled());
   parts_.replica.review(now);
   wire::Envelope answer;
   wire::OrderReport& report = *answer.mutable_order_report();
@@ -85,14 +84,8 @@ bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope&
   }
   if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
   report.mutable_region()->Add(region_.begin(), region_.end());
-  report.set_key_is_narrow(keys_of(caller.name).narrow == caller.generation);
   send(now, caller, answer);
   return true;
-}
-
-OperatorKeys OperatorHandler::keys_of(const std::string& name) const {
-  const auto found = operators_.find(name);
-  return found == operators_.end() ? OperatorKeys() : found->second;
 }
 
 void OperatorHandler::send(Instant now, Caller& caller, const wire::Envelope& answer) {
@@ -179,11 +172,8 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
     }
     TRY(check_order(request.give()));
     const std::string& first_by = request.give().first_by();
-    if (request.unasked() &&
-        std::max(request.give().key_generation(), 1U) <= keys_of(first_by).revoked) {
-      return fail("that key of {} is revoked here, so only `leash order repeat` brings its order",
-                  first_by);
-    }
+    if (request.unasked() && revoked_operators_.contains(first_by))
+      return fail("{} is revoked here, so only `leash order repeat` brings that order", first_by);
     const orders::Id id = orders::id_of(request.give());
     const bool has_it = !first_by.empty() && parts_.replica.book().find(id) != nullptr;
     if (!has_it && !orders::restrains(request.give())) TRY(check_may_free_robots());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "relay/peers/parts.h"
 
@@ -18,9 +19,9 @@ class OperatorHandler {
   // False if it is no message of an operator.
   bool on_message(Instant now, LinkId link, const wire::Envelope& message);
   void sweep(Instant now);
-  void set_region(std::vector<std::string> sites, std::map<std::string, OperatorKeys> operators) {
+  void set_region(std::vector<std::string> sites, std::set<std::string> revoked_operators) {
     region_ = std::move(sites);
-    operators_ = std::move(operators);
+    revoked_operators_ = std::move(revoked_operators);
   }
 
  private:
@@ -32,7 +33,6 @@ class OperatorHandler {
   struct Caller {
     wire::Channel channel;
     std::string name;
-    std::uint32_t generation = 0;
     Instant heard;
     std::uint64_t number = 0;
     std::optional<Reserved> reserved;
@@ -46,7 +46,6 @@ class OperatorHandler {
   wire::OrderId reserve(Caller& caller, std::uint64_t audience);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
   [[nodiscard]] Result<> check_order(const wire::Order& order) const;
-  [[nodiscard]] OperatorKeys keys_of(const std::string& name) const;
   [[nodiscard]] Result<> check_may_free_robots() const;
   [[nodiscard]] std::string why_it_waits(Instant now) const;
 
@@ -54,7 +53,7 @@ class OperatorHandler {
   wire::Network& network_;
   Random random_;
   std::vector<std::string> region_;
-  std::map<std::string, OperatorKeys> operators_;
+  std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
   // Their callers took another relay's. Each would otherwise leave a gap in its series for good.

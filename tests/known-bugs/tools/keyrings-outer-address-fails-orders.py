@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-"""A site's only relay works if its keyring names it by an address that only outsiders can reach.
-No shared server or region's operator has come by that address."""
+"""A site's only relay works if its keyring names it by an address that only outsiders can reach."""
 import re
 import time
 

@@ -1,5 +1,4 @@
 """Orders that miss a site of their region, and what brings them there."""
-import re
 import shutil
 import time
 
@@ -124,15 +123,14 @@ def give_with_a_key_that_only_york_knows_as_replaced(office):
     return office.give("hold", "--all", "--timeout", 1, key="lost", exit=5)
 
 
-@pytest.mark.parametrize("carrier", [Office.watch, Office.share_a_server])
-def test_a_missed_hold_arrives_by_itself_unless_its_key_was_replaced(office, carrier):
+def test_a_missed_hold_arrives_by_itself_unless_its_key_was_replaced(office):
     robot = office["york"].robot().drives()
     refused = give_with_a_key_that_only_york_knows_as_replaced(office)
     local = office.give("hold", "--site", "leeds")
     office.cut("york")
     carried = office.give("hold", "--all", "--timeout", 1, key="night", exit=5)
     office.cut("york", False)
-    carrier(office)
+    office.share_a_server()
     assert wait_for(lambda: robot.do("robot.state().name") == "HELD", 20)
     assert office.in_force() == {refused: ["leeds"], local: ["leeds"], carried: ["leeds", "york"]}
     office("lift", carried)
@@ -149,14 +147,30 @@ def test_a_shared_server_brings_no_lifted_order_to_a_site_whose_line_returns(off
     assert wait_for(lambda: office.in_force() == {limit: ["leeds", "york"]}, 20)
 
 
-def test_the_watcher_leaves_the_hold_of_an_earlier_releases_narrow_key_at_its_site(office):
-    office.issue("local", "--site", "leeds")
-    office.install("leeds")
-    key = office.hub.folder / "local.key"
-    key.write_text(key.read_text().replace("only_these_sites = true\n", ""))
-    hold = office.give("hold", "--all", key="local")
+def test_a_shared_server_that_restarts_brings_no_order_from_its_file(office):
+    robot = office["york"].robot().drives()
+    office.cut("york")
+    server = office.share_a_server()
+    hold = office.give("hold", "--all", "--timeout", 1, exit=5)
+    assert wait_for((office.hub.folder / "zone.key.orders").exists, 20)
+    kill(server)
+    office("lift", hold, "--timeout", 1, exit=5)
+    limit = office.give("limit", 0.3, "--all", "--timeout", 1, exit=5)
+    office.cut("leeds"), office.cut("york", False)
+    office.share_a_server()
+    assert wait_for(lambda: "zone:" in office["york"].status("--json", "--all").stdout, 20)
+    robot.drives()
+    office.cut("leeds", False)
+    assert wait_for(lambda: office.in_force() == {limit: ["leeds", "york"]}, 20)
+
+
+def test_the_watcher_carries_a_hold_whose_givers_key_has_been_renewed(office):
+    hold = office.give_but_not_to("york", "hold", "--all")
+    office.issue("desk")
+    office.keys("revoke", "region", "desk", "--keep-newest")
+    office.install("york")
     office.watch()
-    assert office.in_force() == {hold: ["leeds"]}
+    assert office.in_force() == {hold: ["leeds", "york"]}
 
 
 def test_an_order_is_not_listed_as_lifted_while_a_site_has_it(office):
@@ -164,25 +178,6 @@ def test_an_order_is_not_listed_as_lifted_while_a_site_has_it(office):
     office.give_but_not_to("york", "lift", hold)
     [entry] = office("list", "--history")
     assert "lifted" not in entry and entry["lifted_in_part"]["by"] == "desk"
-
-
-@pytest.mark.parametrize("outsider", [Office.share_a_server, Office.in_force])
-def test_a_lone_relay_learns_its_outer_address_from_whoever_comes_by_it(make_site, outsider):
-    office = Office(make_site, leeds=1)
-    site, [router] = office["leeds"], office["leeds"].lines
-    kill(*site.relays)
-    router.deliver = lambda datagram, to: to == router.target or router.front.sendto(datagram, to)
-    config = site.folder / "relay-0.toml"
-    config.write_text(re.sub(r"(?m)^relays = .*", "", config.read_text()))
-    site.start_relay()
-    outsider(office)
-    robot = site.robot().drives()
-    office.give("limit", 0.4, "--all", "--wait")
-    assert "relay_down" not in site.status("--json").stdout
-    office.cut("leeds")
-    kill(*site.relays)
-    site.start_relay()
-    robot.drives(1)
 
 
 def test_the_watcher_takes_no_order_from_a_relay_that_has_not_checked_its_key(office):
