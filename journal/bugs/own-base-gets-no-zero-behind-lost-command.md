@@ -1,11 +1,12 @@
 # A program's own base got no zero behind a lost command
 
-Area: bases. Status: fixed.
+Area: bases. Status: open.
 
 **Found by** a model that reviewed [the fix for a descriptor's queue](queued-command-moves-stopped-robot.md).
 
 **Cause.** Only `descriptor_base` queued that zero. Any other base that delivered the command late drove on it for a whole timeout.
 
-**Fix.** The guard itself sends one zero, once a base that only knows a timeout should have stopped after a lost command. The descriptor's own rule is gone.
+**Tried.** The guard sent that zero itself, for every base that only knows a timeout. Another model showed two worse bugs on a `descriptor_base`. A robot that
+was closing ended before its zero. And the zero jerked wheels that had meanwhile got the lost command. Only the base knows whether a command is still queued, so this was undone.
 
-**Test.** `TimeoutBaseTest.ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped`.
+**Test.** `TimeoutBaseTest.DISABLED_ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped`.

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "guard/limiter.h"
 #include "host/robot/threads/real_time.h"
 
 namespace leash::bases {
@@ -131,6 +132,11 @@ void DescriptorBase::send(const MotorCommand& command) noexcept {
 std::optional<RobotClock::time_point> DescriptorBase::left_at() noexcept {
   const auto delivered = started_ ? delivered_at() : std::nullopt;
   return delivered.value_or(std::max(RobotClock::now(), accept_by_ + 1us));
+}
+
+void DescriptorBase::cancel_stale(const guard::Limits& limits) noexcept {
+  const Duration until_rest = limits.base.timeout + guard::time_to_stop(limits, written_);
+  if (RobotClock::now() > written_at_.load() + until_rest && may_be_queued()) queue_zero();
 }
 
 Duration DescriptorBase::unseen_wait() const noexcept {

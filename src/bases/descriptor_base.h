@@ -30,7 +30,9 @@ class DescriptorBase final : public MotorBase, public host::Unforked {
   void send(const MotorCommand& command) noexcept override;
   std::optional<RobotClock::time_point> left_at() noexcept override;
 
-  // The tick thread makes these two calls too, on each tick.
+  // The tick thread makes these three calls too, on each tick.
+  // Puts a zero behind a command that has waited until the wheels have stopped by themselves.
+  void cancel_stale(const guard::Limits& limits) noexcept;
   // What left_at() leaves out, unless the controller itself discards a command that is too late.
   [[nodiscard]] Duration unseen_wait() const noexcept;
   // Only odometry can show that commands arrive, and it is overdue.

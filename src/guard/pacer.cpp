@@ -51,11 +51,6 @@ Report Pacer::begin_tick(Instant now, Timing timing) {
 bool Pacer::follow_base(Instant now, bool at_rest, Report& report) {
   const bool was_reset = lost_ && at_rest;
   if (report.froze() && (was_reset || now >= holds_until_)) fall_silent(now, report);
-  // A base that only knows a timeout may yet get a lost command, and set off from rest.
-  if (lost_ && limits_.base.only_times_out() && last_.velocity != Velocity{} && now >= rests_by_) {
-    last_ = {};
-    silent_ = false;
-  }
   const bool resumes = awaits_rest_ && at_rest && now >= rests_by_;
   if (resumes) {
     awaits_rest_ = silent_ = false;

@@ -67,7 +67,8 @@ Motors::Motors(io::Loop& loop, const Setup& setup, const host::Voice& voice,
                                                                     setup.config.options.limits,
                                                                     voice, std::move(on_odometry))
                           : nullptr),
-      own_(setup.own) {}
+      own_(setup.own),
+      limits_(setup.config.options.limits) {}
 
 guard::Senses Motors::sense() {
   guard::Senses senses = keeper ? keeper->base().sense()
@@ -76,6 +77,7 @@ guard::Senses Motors::sense() {
   log::Hindrance::Reason reason = stop_reason_;
   if (senses.local_stop) reason = keeper->base().stop_reason();
   if (descriptor) {
+    descriptor->cancel_stale(limits_);
     senses.unseen_wait = descriptor->unseen_wait();
     senses.local_stop = descriptor->may_be_cut_off();
     if (senses.local_stop) reason = log::Hindrance::BASE_UNWATCHED;

@@ -48,6 +48,7 @@ class Motors final : public host::MotorBase {
 
  private:
   leash::MotorBase* const own_;
+  const guard::Limits limits_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
 };
 

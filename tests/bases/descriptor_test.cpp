@@ -213,6 +213,15 @@ TEST_F(Descriptor, OneZeroIsQueuedBehindACommandThatWouldSetTheWheelsOff) {
   ASSERT_EQ(pipe(ends.data()), 0);
   DescriptorBase base(ends[1], "{linear_m_s:g} {angular_rad_s:g};", {});
   base.send(due_in(500ms));
+  base.cancel_stale({.base = guard::timing_out(1h)});
+  EXPECT_EQ(take(), "0.5 0;");
+
+  base.send(due_in(500ms));
+  std::this_thread::sleep_for(166ms);
+  for (int tick = 0; tick < 3; ++tick) base.cancel_stale({.base = guard::timing_out(40ms)});
+  EXPECT_EQ(take(), "0.5 0;0 0;");
+
+  base.send(due_in(500ms));
   const RobotClock::time_point later = RobotClock::now() + 1h;
   for (int tick = 0; tick < 3; ++tick) base.send({0, 0, later, later});
   EXPECT_GT(base.left_at(), later);

@@ -1099,7 +1099,7 @@ TEST_F(TimeoutBaseTest, ZeroFollowsALateCommandOnceTheBaseShouldHaveStopped) {
   EXPECT_FALSE(tick(kAtRest).awaits_rest);
 }
 
-TEST_F(TimeoutBaseTest, ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped) {
+TEST_F(TimeoutBaseTest, DISABLED_ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped) {
   get_going();
   const auto lose = [&](Instant now) {
     const Command command = guard_.tick(now, kMoving).command.value();
