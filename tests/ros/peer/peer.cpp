@@ -2,6 +2,7 @@
 
 #include <fastcdr/Cdr.h>
 #include <fastdds/rtps/transport/UDPv4TransportDescriptor.h>
+#include <fastrtps/types/TypeObjectFactory.h>
 #include <fastrtps/utils/IPLocator.h>
 
 #include <array>
@@ -200,6 +201,8 @@ class Peer::Node {
 
  private:
   static dds::DomainParticipantFactory& factory() {
+    // Fast DDS makes this with no lock, and leaks one if discovery's thread asks at the same time.
+    eprosima::fastrtps::types::TypeObjectFactory::get_instance();
     return *dds::DomainParticipantFactory::get_instance();
   }
 
