@@ -7,6 +7,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A program's own base got no zero behind a lost command](own-base-gets-no-zero-behind-lost-command.md) | open |
 | [Coarse odometry that loses readings latches a false fault](lost-readings-latch-false-fault.md) | open |
 | [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
@@ -38,7 +39,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A plan whose first command was never sent drew a stop out past 300 ms](void-start-draws-stop-out.md) | fixed |
 | [A pressed local stop hid a keeper's fault](local-stop-hides-keepers-fault.md) | fixed |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
-| [A program's own base got no zero behind a lost command](own-base-gets-no-zero-behind-lost-command.md) | fixed |
 | [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
 | [A robot whose address changed never heard its UDP keeper again](udp-keeper-lost-with-own-address.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
