@@ -8,12 +8,31 @@
 namespace leash::robot {
 namespace {
 
-// A stuck localiser's noise stays within the first. Commands that lead as far as the second take
-// a sound one beyond that, though the wheels slip or lag.
+// Most localisers' noise stays within the first. Commands that lead as far as the second take a
+// sound one beyond that, though the wheels slip or lag. Greater noise is judged in that proportion.
 constexpr double kNoiseM = 0.2;
 constexpr double kClearlyAwayM = 0.5;
+constexpr double kMostNoiseM = 10;
+// A correction, or a push, turns the position back twice. Noise does so again and again.
+constexpr int kReversalsOfNoise = 4;
+constexpr double kClearlyFollowedM = 2;
+constexpr std::size_t kMostPlaces = 128;
 
 }  // namespace
+
+bool Whereabouts::Place::is_left() const {
+  return led_m > kClearlyAwayM * std::max(1.0, spread_m / kNoiseM);
+}
+
+bool Whereabouts::Place::is_stuck() const {
+  return is_left() && (moves == 0 || reversals >= kReversalsOfNoise);
+}
+
+bool Whereabouts::Place::is_followed_to(std::complex<double> latest) const {
+  const double away_m = std::abs(latest - at);
+  return moves >= 5 && reversals == 0 && away_m > kClearlyFollowedM &&
+         std::abs(away_m - std::abs(led_to)) < away_m / 4;
+}
 
 void Whereabouts::on_position(Instant now, Instant measured,
                               const std::optional<orders::Position>& position) {
@@ -22,9 +41,38 @@ void Whereabouts::on_position(Instant now, Instant measured,
   position_ = position;
   if (!position) return;
   const std::complex<double> at(position->x_m, position->y_m);
-  if (!place_ || std::abs(at - place_->at) > (place_->is_left ? kClearlyAwayM : kNoiseM)) {
-    place_ = Place{at, driven_since_position_m()};
+  if (places_.empty()) return places_.push_back({at, driven_since_position_m()});
+  const Place& last = places_.back();
+  if (std::abs(at - last.at) > (last.is_stuck() ? kClearlyAwayM : kNoiseM)) move_to(at);
+}
+
+void Whereabouts::move_to(std::complex<double> at) {
+  const std::complex<double> move = (at - places_.back().at) * std::polar(1.0, -heading_rad_);
+  for (Place& place : places_) {
+    place.spread_m = std::max(place.spread_m, std::abs(at - place.at));
+    if (place.moves++ == 0) place.way = move;
+    if ((move / place.way).real() >= 0) continue;
+    place.way = -place.way;
+    ++place.reversals;
   }
+  const auto followed = std::find_if(places_.rbegin(), places_.rend(),
+                                     [&](const Place& place) { return place.is_followed_to(at); });
+  places_.erase(places_.begin(), followed.base());
+  // After many turns, nobody knows where the commands have led.
+  std::erase_if(places_, [](const Place& place) {
+    return place.spread_m > kMostNoiseM ||
+           (place.driven_m > 2 * place.led_m + kClearlyAwayM && !place.is_stuck());
+  });
+  // Noise gives a new place with each frame, even at rest.
+  const bool is_dense =
+      places_.size() >= 2 && places_.end()[-2].driven_m - places_.back().driven_m < kNoiseM / 2;
+  if (is_dense || places_.size() == kMostPlaces) places_.pop_back();
+  places_.push_back({at, driven_since_position_m()});
+}
+
+double Whereabouts::unseen_m() const {
+  if (std::ranges::none_of(places_, &Place::is_stuck)) return 0;
+  return std::ranges::find_if(places_, &Place::is_left)->driven_m;
 }
 
 void Whereabouts::on_tick(Instant tick_ends, const guard::Report& report) {
@@ -32,13 +80,14 @@ void Whereabouts::on_tick(Instant tick_ends, const guard::Report& report) {
   double metres = m_s_ * to_seconds(report.skipped * kTickPeriod);
   m_s_ = report.command ? std::abs(report.command->velocity.linear_um_s / 1e6) : 0;
   metres += m_s_ * to_seconds(kTickPeriod);
-  if (place_) {
-    const Velocity velocity = report.command ? report.command->velocity : Velocity{};
-    place_->driven_m += metres;
-    place_->turned_rad += velocity.angular_urad_s / 1e6 * to_seconds(kTickPeriod);
-    place_->led_to +=
-        std::polar(1.0, place_->turned_rad) * std::copysign(metres, velocity.linear_um_s);
-    place_->is_left |= std::abs(place_->led_to) > kClearlyAwayM;
+  const Velocity velocity = report.command ? report.command->velocity : Velocity{};
+  heading_rad_ += velocity.angular_urad_s / 1e6 * to_seconds(kTickPeriod);
+  const std::complex<double> step =
+      std::polar(1.0, heading_rad_) * std::copysign(metres, velocity.linear_um_s);
+  for (Place& place : places_) {
+    place.driven_m += metres;
+    place.led_to += step;
+    place.led_m = std::max(place.led_m, std::abs(place.led_to));
   }
   if (metres > 0) steps_.push_back({tick_ends, metres});
   while (!steps_.empty() && steps_.front().ends + kPositionLasts < tick_ends) steps_.pop_front();

@@ -28,9 +28,9 @@ class Whereabouts {
   void on_tick(Instant tick_ends, const guard::Report& report);
 
   [[nodiscard]] std::optional<Fix> fix(Instant now) const;
-  // How far it has been told to drive while its position stayed in one place. Zero while the
+  // How far it has been told to drive while its position stayed about one place. Zero while the
   // position follows the commands, or those lead nowhere.
-  [[nodiscard]] double unseen_m() const { return place_ && place_->is_left ? place_->driven_m : 0; }
+  [[nodiscard]] double unseen_m() const;
 
  private:
   struct Step {
@@ -38,18 +38,28 @@ class Whereabouts {
     double metres = 0;
   };
 
-  // Where the position last clearly moved to, and the commands since.
+  // One that the position has clearly moved to, and what has happened since.
   struct Place {
     std::complex<double> at;
     double driven_m = 0;
-    std::complex<double> led_to;  // From `at`, along the heading that the robot had there.
-    double turned_rad = 0;
-    bool is_left = false;  // By those commands.
+    std::complex<double> led_to;  // From `at`, by the commands.
+    double led_m = 0;             // The farthest that they have led.
+    double spread_m = 0;          // The farthest of the later places.
+    std::int64_t moves = 0;       // Their number.
+    std::complex<double> way;     // Of the first move, as the robot faced. Each reversal flips it.
+    std::int64_t reversals = 0;
+
+    [[nodiscard]] bool is_left() const;  // By the commands, and not by the position.
+    [[nodiscard]] bool is_stuck() const;
+    // The position has gone from here to `latest` as the commands have.
+    [[nodiscard]] bool is_followed_to(std::complex<double> latest) const;
   };
 
+  void move_to(std::complex<double> at);
   [[nodiscard]] double driven_since_position_m() const;
 
-  std::optional<Place> place_;
+  std::deque<Place> places_;  // Oldest first. The position may be stuck about any of them.
+  double heading_rad_ = 0;    // By the commands.
   Instant measured_ = Instant::min();
   std::optional<orders::Position> position_;
   std::deque<Step> steps_;  // Those that a position which still lasts may lack.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "rig/piloted.h"
 #include "wire/stamp.h"
 
@@ -130,6 +131,71 @@ TEST(Whereabouts, GrowWhileThePositionIsStuckButNotWhileTheRobotOnlyShuffles) {
   EXPECT_NEAR(robot.fix(now).value().radius_m, 3, 1e-6);
   drive({}, 1, 8);
   EXPECT_EQ(robot.fix(now).value().radius_m, 0);
+}
+
+// A robot whose localiser gives a position at each third tick.
+struct LocalisedDrive {
+  void drive(Velocity velocity, Duration time, const auto& localise) {
+    for (int tick = 0; tick < time / kTickPeriod; ++tick) {
+      if (tick % 3 == 0) {
+        const std::complex<float> seen(localise());
+        robot.on_position(now, now, orders::Position{seen.real(), seen.imag()});
+      }
+      robot.on_tick(now += kTickPeriod, {.command = guard::Command{.velocity = velocity}});
+      yaw += turn_gain * velocity.angular_urad_s / 50e6;
+      at += std::polar(1.0, yaw) * (velocity.linear_um_s / 50e6);
+      most_unseen_m = std::max(most_unseen_m, robot.unseen_m());
+    }
+  }
+  std::complex<double> noise(double metres) {
+    return {random.uniform(-metres, metres), random.uniform(-metres, metres)};
+  }
+
+  Random random;
+  double turn_gain = 1;
+  Whereabouts robot;
+  Instant now{10s};
+  std::complex<double> at;
+  double yaw = 0;
+  double most_unseen_m = 0;
+};
+
+TEST(Whereabouts, NoNoiseHidesAStuckPosition) {
+  for (std::uint64_t seed = 0; seed < 80; ++seed) {
+    LocalisedDrive one{Random(seed)};
+    const double size_m = one.random.uniform(0.15, 1);
+    std::complex<double> held;
+    int frames = 0;
+    const auto stuck = [&]() -> std::complex<double> {
+      if (++frames % 8 == 0) held = one.noise(size_m);
+      if (seed % 4 == 0) return one.noise(size_m);
+      if (seed % 4 == 1) return held;
+      if (seed % 4 == 2) return size_m * std::sin(frames / 5.0);
+      return frames % 20 == 0 ? 2 * size_m : 0;
+    };
+    one.drive({1'000'000, 0}, 9s, stuck);
+    EXPECT_GT(one.robot.fix(one.now).value().radius_m, 8.5) << seed;
+    one.drive({1'000'000, 0}, 3s, [&] { return one.at; });
+    EXPECT_EQ(one.robot.unseen_m(), 0) << seed;
+  }
+}
+
+TEST(Whereabouts, NoiseSlipAndCorrectionsMakeNoSoundPositionStuck) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    LocalisedDrive one{Random(seed)};
+    one.turn_gain = one.random.uniform(0.8, 1.1);
+    const double size_m = one.random.uniform(0, 0.5);
+    const auto sound = [&] { return one.at + one.noise(size_m); };
+    for (int leg = 0; leg < 40; ++leg) {
+      one.drive({1'000'000, 0}, from_seconds(one.random.uniform(1, 5)), sound);
+      if (leg % 8 == 0) {
+        one.at -= std::polar(1.0, one.yaw);
+      } else {
+        one.drive({0, 1'000'000}, from_seconds(one.random.uniform(0, 4)), sound);
+      }
+    }
+    EXPECT_LT(one.most_unseen_m, 2 + 5 * size_m) << seed << " " << size_m;
+  }
 }
 
 }  // namespace
