@@ -6,8 +6,6 @@
 #include <boost/asio/write.hpp>
 #include <cassert>
 
-#include "retention/transfer.h"
-
 namespace leash::retention {
 namespace {
 
@@ -17,7 +15,6 @@ using boost::system::error_code;
 // Only this suite: under one with certificates, a stranger could pose as the archive and confirm.
 constexpr const char* kSuite = "ECDHE-PSK-CHACHA20-POLY1305";
 constexpr Duration kHandshakeWithin = 10s;
-constexpr Duration kMessageWithin = 60s;
 
 // No key serves two protocols.
 unsigned give_key(const io::Secret& node_key, unsigned char* out) {
@@ -63,8 +60,11 @@ asio::ssl::context& TlsChannel::context() {
   return shared;
 }
 
-TlsChannel::TlsChannel(io::Loop& loop, io::tcp::socket socket)
-    : loop_(loop), stream_(std::move(socket), context()), deadline_(loop, [this] {
+TlsChannel::TlsChannel(io::Loop& loop, io::tcp::socket socket, Duration message_within)
+    : loop_(loop),
+      message_within_(message_within),
+      stream_(std::move(socket), context()),
+      deadline_(loop, [this] {
         why_ = "no answer in time";
         close();
       }) {
@@ -110,12 +110,12 @@ void TlsChannel::shake_hands(asio::ssl::stream_base::handshake_type side, Done d
 void TlsChannel::send(std::string_view message, Done done) {
   length_ = message.size();
   buffer_.assign(reinterpret_cast<const char*>(length_.data()), sizeof length_).append(message);
-  asio::async_write(stream_, asio::buffer(buffer_), within(kMessageWithin, std::move(done)));
+  asio::async_write(stream_, asio::buffer(buffer_), within(message_within_, std::move(done)));
 }
 
 void TlsChannel::receive(std::function<void(Result<std::string>)> done) {
   const auto read = [this](asio::mutable_buffer into, Done then) {
-    asio::async_read(stream_, into, within(kMessageWithin, std::move(then)));
+    asio::async_read(stream_, into, within(message_within_, std::move(then)));
   };
   const auto read_body = [this, read, done = std::move(done)](const Result<>& headed) {
     if (!headed) return done(tl::unexpected(headed.error()));

@@ -8,6 +8,7 @@
 
 #include "io/loop.h"
 #include "keys/keys.h"
+#include "retention/transfer.h"
 
 namespace leash::retention {
 
@@ -19,7 +20,7 @@ class TlsChannel {
   // The node key that goes with a claim, if that is to be admitted.
   using KeyOfClaim = std::function<Result<io::Secret>(std::string_view claim)>;
 
-  TlsChannel(io::Loop& loop, io::tcp::socket socket);
+  TlsChannel(io::Loop& loop, io::tcp::socket socket, Duration message_within = kMessageWithin);
 
   // The robot's side. After a failure to connect, another address may be tried.
   void connect(const io::Address& address, Done done);
@@ -38,6 +39,7 @@ class TlsChannel {
   void shake_hands(boost::asio::ssl::stream_base::handshake_type side, Done done);
 
   io::Loop& loop_;
+  Duration message_within_;
   boost::asio::ssl::stream<io::tcp::socket> stream_;
   io::Timer deadline_;
   io::NodeKey key_;

@@ -33,6 +33,9 @@ constexpr int kDaysBesideArchive = 7;
 // What an exit gives to clips, once to write them and once to send them.
 constexpr Duration kClipsAtExit = 2s;
 constexpr Duration kLastCallsApart = 500ms;
+// A call may die in silence. With the longest pause before it, this leaves the next call a quarter
+// of the minute by which the archive may be behind. It doubles for an archive that is only slow.
+constexpr Duration kLeastPatience = 15s;
 // After a stop of a whole site, every robot has a clip. While the radio is short they go so many
 // times slower, and so leave it to frames.
 constexpr int kClipsSlowBy = 20;
@@ -241,6 +244,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   bool told_early = false;
   std::uint64_t told_clips = 0;
   double told_hours = -1;
+  Duration patience = kLeastPatience;
+  bool failed_before = false;
   std::unique_lock lock(mutex_);
   Archiver archiver(*disk_, boot_, settings_.keep, robot_);
   ClipSender clip_sender(*disk_, boot_, robot_);
@@ -250,9 +255,10 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     call_ = {};
     const std::stop_token dropped = call_.get_token();
     lock.unlock();
+    const Instant began = io::system_clock().now();
     std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
-      link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped);
+      link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped, patience);
     }
     const std::uint64_t checks = archiver.checks();
     const std::uint64_t losses = archiver.losses();
@@ -265,7 +271,12 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     const bool may_mend = is_last && !tended && (link->has_failed() || archiver.awaits_seal());
     const bool has_more = link && !link->has_failed() && !may_mend &&
                           send_clips(clip_sender, *link, is_last, dropped);
+    const bool failed = link && link->has_failed();
     link.reset();
+    const Duration took = io::system_clock().now() - began;
+    if (failed && took >= patience) patience = std::min<Duration>(2 * patience, kMessageWithin);
+    if (!failed && took < kLeastPatience) patience = kLeastPatience;
+    const bool is_first_failure = !std::exchange(failed_before, failed) && failed;
     if (!tended && !may_mend && !dropped.stop_requested()) {
       warn(fmt::format("{}: {}", is_last ? kEndUnsent : "old logs are piling up",
                        tended.error().message));
@@ -298,7 +309,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     phase_changed_.notify_all();
     if (has_more) continue;
     // Robots that started together should not all call together.
-    const Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
+    Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
+    if (is_first_failure) pause = pause / 2 - took;
     phase_changed_.wait_for(lock, stop, pause, [this] { return phase_ != Phase::kRunning; });
   }
 }

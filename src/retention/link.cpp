@@ -11,12 +11,14 @@ namespace {
 
 class TlsLink final : public ArchiveLink {
  public:
-  TlsLink(std::string address, io::NodeKey key, double bytes_per_s, const std::stop_token& stop)
+  TlsLink(std::string address, io::NodeKey key, double bytes_per_s, const std::stop_token& stop,
+          Duration patience)
       : address_(std::move(address)),
         key_(std::move(key)),
         bytes_per_s_(bytes_per_s),
         on_stop_(stop, [this] { loop_.stop(); }),
-        stop_(stop) {}
+        stop_(stop),
+        channel_(loop_, io::tcp::socket(loop_.context()), patience) {}
 
   Result<Reply::Kind> ask(const Request& request) override {
     return exchange(request.SerializeAsString()).map_error([&](const Error& error) {
@@ -82,7 +84,7 @@ class TlsLink final : public ArchiveLink {
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;
   std::optional<io::Lookup> lookup_;
-  TlsChannel channel_{loop_, io::tcp::socket(loop_.context())};
+  TlsChannel channel_;
   Instant next_send_ = loop_.clock().now();
 };
 
@@ -107,8 +109,9 @@ Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> f
 }
 
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
-                                       double bytes_per_s, const std::stop_token& stop) {
-  return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop);
+                                       double bytes_per_s, const std::stop_token& stop,
+                                       Duration patience) {
+  return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop, patience);
 }
 
 }  // namespace leash::retention

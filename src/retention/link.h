@@ -27,7 +27,9 @@ Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> f
                            const std::function<Result<bool>(const io::FileInfo&)>& on_unlisted);
 
 // Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.
+// `patience` is for each reply.
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
-                                       double bytes_per_s, const std::stop_token& stop);
+                                       double bytes_per_s, const std::stop_token& stop,
+                                       Duration patience = kMessageWithin);
 
 }  // namespace leash::retention

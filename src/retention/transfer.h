@@ -1,6 +1,7 @@
 // What both ends of a transfer use.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,7 @@ namespace leash::retention {
 
 // Only one piece is in flight, so this is all that a frame can find ahead of it on the radio.
 inline constexpr std::size_t kPieceBytes = 16'000;
+inline constexpr std::chrono::seconds kMessageWithin{60};
 inline constexpr std::size_t kMaxMessageBytes = 64 * 1024;
 inline constexpr std::uint64_t kMaxSegmentBytes = 64 << 20;
 

@@ -2,6 +2,7 @@
 import csv
 import json
 import re
+import select
 import shutil
 import signal
 import socket
@@ -70,6 +71,23 @@ def test_an_exit_leaves_a_dead_call_and_calls_until_the_archive_is_back(site, ar
             archive.start()
             assert status.result() == 0
     assert rows_in(site, archive.log_of(robot)) == robot.rows()
+
+
+def test_a_running_robot_leaves_a_call_that_has_died_in_silence(site, archive):
+    """The longest pause between calls is 30 s, and the archive may be a minute behind."""
+    with socket.create_server(("127.0.0.1", free_port())) as listener:
+        listener.settimeout(40)
+        site.robot(log='archive = "%s:%d"' % listener.getsockname()).drives()
+        front = listener.accept()[0]
+        with front, socket.create_connection(("127.0.0.1", archive.port)) as back:
+            while True:
+                ready = select.select([front, back], [], [], 40)[0][0]
+                data = ready.recv(65536)
+                if data[0] == 23:  # TLS's handshake is over.
+                    break
+                (back if ready is front else front).sendall(data)
+            listener.settimeout(25)
+            assert listener.accept()
 
 
 def test_the_check_for_retiring_a_robot_fails_until_its_last_boot_is_archived(site, archive):
