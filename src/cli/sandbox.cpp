@@ -17,6 +17,7 @@
 #include "io/replace_file.h"
 #include "lab/run/process/child.h"
 #include "lab/run/process/signals.h"
+#include "ops/http.h"
 #include "ops/watch.h"
 
 namespace leash::cli {
@@ -38,14 +39,14 @@ struct SandboxFlags {
 };
 
 using ConfigKeys = std::map<std::string, std::string>;  // Dotted keys, and their values in TOML.
+using Drafts = std::map<fs::path, std::optional<std::string>>;
 
 // Debian gives a computer's own name as 127.0.1.1, where no other computer reaches it.
 Result<> check_name(std::string_view flag, const std::string& address) {
   const Result<io::Address> found = io::resolve_address(address);
-  if (!found || io::parse_address(address) || address.find("localhost") != std::string::npos)
-    return {};
+  if (!found || ops::names_loopback(address)) return {};
   const std::string numeric = to_string(*found);
-  if (!numeric.starts_with("127.") && !numeric.starts_with("[::1]")) return {};
+  if (!ops::names_loopback(numeric)) return {};
   return fail(
       "{} {}: on this computer that name means {}, which is loopback; give this computer's IP "
       "address on the robots' network",
@@ -102,7 +103,8 @@ std::string with_heading(const std::string& keys) {
                      stable_hash(keys), keys);
 }
 
-Result<> write_config(const fs::path& file, const ConfigKeys& keys) {
+// Absent if the user has edited the file.
+std::optional<std::string> draft_config(const fs::path& file, const ConfigKeys& keys) {
   if (fs::exists(file)) {
     const std::string old = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
     if (old != with_heading(old.substr(old.find('\n') + 1))) {
@@ -121,7 +123,7 @@ Result<> write_config(const fs::path& file, const ConfigKeys& keys) {
   for (const auto& [table, lines] : tables) {
     text += table.empty() ? lines : fmt::format("\n[{}]\n{}", table, lines);
   }
-  return io::replace_file(file, with_heading(text), io::Readers::kEveryone);
+  return with_heading(text);
 }
 
 // Runs another command of this program. Only its complaints are shown.
@@ -162,7 +164,13 @@ Result<io::Descriptor> take_folder(const fs::path& folder) {
               folder.string());
 }
 
-Result<> write_sandbox(const SandboxFlags& flags, std::map<std::string, ConfigKeys> kinds) {
+// It issues the keys that those configs name.
+Result<Drafts> draft_configs(const SandboxFlags& flags, std::map<std::string, ConfigKeys> kinds) {
+  Drafts drafts;
+  const auto draft = [&](const std::string& name, const ConfigKeys& keys) {
+    const fs::path file = flags.folder / (name + ".toml");
+    drafts[file] = draft_config(file, keys);
+  };
   const fs::path keyring = flags.folder / kSandboxKeyring;
   const auto add_node = [&](const std::string& role, const std::string& name) -> Result<> {
     const fs::path key = flags.folder / (name + ".key");
@@ -171,7 +179,8 @@ Result<> write_sandbox(const SandboxFlags& flags, std::map<std::string, ConfigKe
     ConfigKeys keys = kinds[role];
     keys.emplace("key", fmt::format("{:?}", key.filename().string()));
     if (role == "robot") keys.emplace("log.folder", fmt::format("{:?}", name + "-log"));
-    return write_config(flags.folder / (name + ".toml"), keys);
+    draft(name, keys);
+    return {};
   };
   TRY(add_node("server", "server"));
   TRY(add_node("operator", "operator"));
@@ -179,23 +188,33 @@ Result<> write_sandbox(const SandboxFlags& flags, std::map<std::string, ConfigKe
   for (int i = 1; i <= flags.robots || exists(flags.folder / fmt::format("robot-{}.key", i)); ++i) {
     TRY(add_node("robot", fmt::format("robot-{}", i)));
   }
-  if (kinds.contains("archive")) TRY(write_config(flags.folder / "archive.toml", kinds["archive"]));
-  return write_config(flags.folder / "relay.toml", kinds["relay"]);
+  if (kinds.contains("archive")) draft("archive", kinds["archive"]);
+  draft("relay", kinds["relay"]);
+  return drafts;
 }
 
 Result<Exit> run_sandbox(const SandboxFlags& flags) {
   auto kinds = TRY(config_keys(flags));
   const io::Descriptor lock = TRY(take_folder(flags.folder));
-  TRY(write_sandbox(flags, std::move(kinds)));
-  const auto relay = TRY(host::load_config(flags.folder / "relay.toml", host::read_relay_config));
-  TRY(host::load_config(flags.folder / "server.toml", host::read_server_config));
+  const Drafts drafts = TRY(draft_configs(flags, std::move(kinds)));
+  const auto check = [&](const char* name, const auto& read) {
+    const fs::path file = flags.folder / name;
+    const std::optional<std::string>& draft = drafts.at(file);
+    return host::read_whole(
+        draft ? config::Document::parse(*draft, file) : config::Document::load(file), read);
+  };
+  const auto relay = TRY(check("relay.toml", host::read_relay_config));
+  TRY(check("server.toml", host::read_server_config));
   std::vector<std::string> nodes{"relay", "server"};
   if (!flags.archive.empty()) {
-    TRY(host::load_config(flags.folder / "archive.toml", archive::read_service_config));
+    TRY(check("archive.toml", archive::read_service_config));
     nodes.emplace_back("archive");
   }
   if (const Result<ops::Port> free = ops::Port::open(relay.options.http); !free) {
     return fail("{}; choose another port with --address", free.error().message);
+  }
+  for (const auto& [file, draft] : drafts) {
+    if (draft) TRY(io::replace_file(file, *draft, io::Readers::kEveryone));
   }
 
   sigset_t ends = lab::signal_set({SIGINT, SIGTERM, SIGCHLD});

@@ -17,11 +17,16 @@ namespace leash::host {
 
 // Loads `file`, lets `read` take its keys, and refuses any that are left.
 template <typename Read>
-auto load_config(const std::filesystem::path& file, const Read& read) {
-  return config::Document::load(file).and_then([&](config::Document document) {
+auto read_whole(Result<config::Document> parsed, const Read& read) {
+  return std::move(parsed).and_then([&](config::Document document) {
     auto config = read(document.root());
     return document.finish().map([&] { return std::move(config); });
   });
+}
+
+template <typename Read>
+auto load_config(const std::filesystem::path& file, const Read& read) {
+  return read_whole(config::Document::load(file), read);
 }
 
 // Robots and servers only dial, so they listen on whatever port is free.

@@ -64,6 +64,15 @@ def test_a_second_run_leaves_the_running_ones_configs(site):
     assert second.returncode == 2 and "already runs in box" in second.stderr
 
 
+def test_a_run_that_is_refused_writes_no_config(site):
+    with socket.create_server(("127.0.0.1", free_port())) as taken:
+        for flag, value, why in (("--address", "%s:%d" % taken.getsockname(), "another port"),
+                                 ("--set", "server.slots=-1", "slots")):
+            refused = site.leash("sandbox", "box", flag, value)
+            assert refused.returncode == 2 and why in refused.stderr
+            assert not list((site.folder / "box").glob("r*.toml"))
+
+
 def test_under_nohup_it_outlasts_a_hang_up_and_its_configs_take_the_manuals_tables(site):
     address = f"127.0.0.1:{free_port()}"
     sandbox = site.spawn("sandbox", "nohup", LEASH, "sandbox", "box", "--address", address,
