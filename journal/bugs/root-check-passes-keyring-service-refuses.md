@@ -8,8 +8,8 @@ Area: keys. Status: fixed.
 
 **Cause.** The service's notes are in a folder that only systemd names.
 
-**Fix.** For a keyring in `/etc/leash`, a relay's or archive's check also reads the packaged service's notes. A robot's or server's check still needs `STATE_DIRECTORY`.
+**Fix.** For a keyring in `/etc/leash`, a relay's or archive's check also reads the packaged service's notes. So does a robot's or server's, for its key.
 
-**Test.** `test_a_relays_check_reads_the_packaged_services_notes` in `tests/real/programs/test_checks.py`.
+**Test.** `test_a_relays_check_reads_the_packaged_services_notes` and `test_a_check_knows_an_old_key_by_the_packaged_services_notes`, in `tests/real/programs/test_checks.py`.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 #include "host/common_config.h"
 #include "host/console.h"
 #include "host/signals.h"
+#include "keys/key_note.h"
 
 namespace leash::cli {
 
@@ -22,6 +23,26 @@ inline Result<> check_may_be_folder(std::filesystem::path path) {
     }
   }
   return {};
+}
+
+// For --check. Only systemd tells a packaged service that its notes on `file` are in `folder`.
+// `check` must write none there, since the service could not read a note of root's.
+inline Result<> check_against_service(const char* folder, const std::filesystem::path& file,
+                                      const std::function<Result<>()>& check) {
+  if (std::error_code unseen; !io::state_folder().empty() ||
+                              !file.string().starts_with("/etc/leash/") ||
+                              !std::filesystem::exists(folder, unseen)) {
+    return {};
+  }
+  fmt::print("the packaged service has the STATE_DIRECTORY {}, and by default saves there\n",
+             folder);
+  return check();
+}
+
+inline Result<> check_key_against_service(const char* folder, const host::Membership& member) {
+  return check_against_service(folder, member.key_file, [&] {
+    return io::check_not_superseded(member.key_file, member.key.claim.identity, 0, folder);
+  });
 }
 
 using NodeCheck = std::function<Result<Exit>(const std::filesystem::path&)>;

@@ -57,27 +57,15 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   return Exit::kWell;
 }
 
-// Only systemd tells a packaged service where its notes are. This writes none there, since the
-// service could not read a note of root's.
-Result<> check_against_service(const char* folder, const std::filesystem::path& keyring_file,
-                               const io::Keyring& keyring) {
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.
-  if (std::error_code unseen; std::getenv("STATE_DIRECTORY") != nullptr ||
-                              !keyring_file.string().starts_with("/etc/leash/") ||
-                              !std::filesystem::exists(folder, unseen)) {
-    return {};
-  }
-  setenv("STATE_DIRECTORY", folder, 1);
-  const Result<io::KeyringNotes> notes = io::KeyringNotes::read(keyring_file);
-  unsetenv("STATE_DIRECTORY");
-  // NOLINTEND(concurrency-mt-unsafe)
-  fmt::print("the packaged service has the STATE_DIRECTORY {}, and by default saves there\n",
-             folder);
-  return notes.and_then([&](const io::KeyringNotes& kept) { return kept.check(keyring, {}); });
+Result<> check_keyring_against_service(const char* folder, const std::filesystem::path& file,
+                                       const io::Keyring& keyring) {
+  return check_against_service(folder, file, [&]() -> Result<> {
+    return TRY(io::KeyringNotes::read(file, folder)).check(keyring, {});
+  });
 }
 
 Result<Exit> show_relay(const host::RelayConfig& config) {
-  TRY(check_against_service("/var/lib/leash-relay", config.keyring_file, config.keyring));
+  TRY(check_keyring_against_service("/var/lib/leash-relay", config.keyring_file, config.keyring));
   const relay::Options& options = config.options;
   fmt::print(
       "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
@@ -125,6 +113,7 @@ void add_server_command(CLI::App& app) {
   };
   const auto preview = std::make_shared<models::Preview>();
   const auto check = [=](const host::ServerConfig& config) -> Result<Exit> {
+    TRY(check_key_against_service("/var/lib/leash-server", config.membership));
     fmt::print("{}", TRY(models::check(config.model, *preview)));
     if (config.model.max_batch > 1) {
       fmt::print("curve    {} for `leash capacity --curve`\n",
@@ -206,7 +195,7 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
   TRY(check_may_be_folder(config.folder));
   const io::Region alone{{config.keyring_file, config.keyring}};
   for (const auto& [file, keyring] : config.region.empty() ? alone : config.region) {
-    TRY(check_against_service("/var/lib/leash-archive", file, keyring));
+    TRY(check_keyring_against_service("/var/lib/leash-archive", file, keyring));
   }
   TRY(host::check_folder(config.folder, config.is_pretend));
   fmt::print("archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n",

@@ -32,6 +32,7 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
 }
 
 Result<Exit> show_any_robot(const host::RobotConfig& robot) {
+  TRY(check_key_against_service("/var/lib/leash-robot.restraints", robot.membership));
   TRY(check_may_be_folder(robot.log_folder));
   TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
   fmt::print("{}", host::describe(robot));

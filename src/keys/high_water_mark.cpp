@@ -9,12 +9,18 @@
 
 namespace leash::io {
 
-std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix) {
+std::filesystem::path state_folder() {
   const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
-  if (state == nullptr) return file.string().append(suffix);
+  if (state == nullptr) return {};
   // systemd joins several with colons. A robot's last is the one that does not hold its log.
   const std::string_view all = state;
-  return (all.substr(all.rfind(':') + 1) / file.filename()).string().append(suffix);
+  const std::string_view last = all.substr(all.rfind(':') + 1);
+  return last.empty() ? "." : last;
+}
+
+std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix,
+                               const std::filesystem::path& folder) {
+  return (folder.empty() ? file : folder / file.filename()).string().append(suffix);
 }
 
 Error with_state_folder_advice(const Error& error) {

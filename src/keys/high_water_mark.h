@@ -10,8 +10,11 @@
 
 namespace leash::io {
 
-// Where a node keeps its notes on that file: beside it, or in $STATE_DIRECTORY.
-std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix);
+// By $STATE_DIRECTORY. Empty without that.
+std::filesystem::path state_folder();
+// Where a node keeps its notes on that file: in `folder`, or beside the file if that is empty.
+std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix,
+                               const std::filesystem::path& folder = state_folder());
 // Adds the mend to an error in writing such notes.
 Error with_state_folder_advice(const Error& error);
 // Whether this process may replace that file of notes. It writes nothing.

@@ -36,15 +36,17 @@ struct TakenKey {
 
 namespace {
 
-HighWaterMark<TakenKey> note_on(const std::filesystem::path& key_file) {
-  return HighWaterMark<TakenKey>(notes_on(key_file, ".taken"));
+HighWaterMark<TakenKey> note_on(const std::filesystem::path& key_file,
+                                const std::filesystem::path& folder = state_folder()) {
+  return HighWaterMark<TakenKey>(notes_on(key_file, ".taken", folder));
 }
 
 }  // namespace
 
 Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key,
-                              std::uint32_t proven_generation) {
-  const HighWaterMark note = note_on(key_file);
+                              std::uint32_t proven_generation,
+                              const std::filesystem::path& folder) {
+  const HighWaterMark note = note_on(key_file, folder);
   const TakenKey noted = TRY(note.read());
   const std::uint32_t newest = std::max(proven_generation, noted.generation_of(key.name));
   if (key.generation >= newest) return {};

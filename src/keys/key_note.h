@@ -17,7 +17,8 @@ namespace leash::io {
 // Refuses a key that is older than one of the same name that a relay has taken: by the note, or
 // by `proven_generation`, which a running node knows even if it can write no note.
 Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key,
-                              std::uint32_t proven_generation);
+                              std::uint32_t proven_generation,
+                              const std::filesystem::path& folder = state_folder());
 
 struct TakenKey;
 

@@ -110,15 +110,16 @@ Trust Trust::raised_to(const Trust& given) const {
 
 bool same_cluster(const Keyring& a, const Keyring& b) { return overlap(trust_in(a), trust_in(b)); }
 
-Result<KeyringNotes> KeyringNotes::read(const std::filesystem::path& keyring_file) {
+Result<KeyringNotes> KeyringNotes::read(const std::filesystem::path& keyring_file,
+                                        const std::filesystem::path& folder) {
   KeyringNotes notes;
   notes.keyring_file_ = keyring_file;
-  notes.file_ = notes_on(keyring_file, ".revoked");
+  notes.file_ = notes_on(keyring_file, ".revoked", folder);
   notes.clusters_[notes.file_] = TRY(Notes(notes.file_).read());
   std::error_code error;
   const std::string aside = notes.file_.filename().string() + "-";
-  const std::filesystem::path folder = std::filesystem::absolute(notes.file_, error).parent_path();
-  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+  const std::filesystem::path home = std::filesystem::absolute(notes.file_, error).parent_path();
+  for (const auto& entry : std::filesystem::directory_iterator(home, error)) {
     const std::string name = entry.path().filename();
     if (name.starts_with(aside) && name.size() == aside.size() + 2 * sizeof(Claim::secret_id)) {
       notes.clusters_[entry.path()] = TRY(Trust::load(entry.path()));

@@ -39,7 +39,8 @@ bool same_cluster(const Keyring& a, const Keyring& b);
 class KeyringNotes {
  public:
   // Read them before the keyring, which whoever writes both changes first.
-  static Result<KeyringNotes> read(const std::filesystem::path& keyring_file);
+  static Result<KeyringNotes> read(const std::filesystem::path& keyring_file,
+                                   const std::filesystem::path& folder = state_folder());
 
   // Refuses a keyring that is behind these notes, or behind `in_use`.
   [[nodiscard]] Result<> check(const Keyring& keyring, const Keyring& in_use) const;
