@@ -34,7 +34,7 @@ These were reasoned through, and not built.
 
 - The robot stands for 10 s, not 5, after a start, a restart of DDS or a pause of over a second.
 - A new publisher halts the robot until its count comes. A best-effort publisher does so until it first speaks.
-- An unlatched order from before the bridge's start is a stop, until its node speaks or a person releases it. The release does not outlast a restart.
+- An unlatched order from before the bridge's start is a stop, until its node speaks or a person releases it.
 - A third DDS participant, and one `poll()` for each packet.
 
 ## What is left

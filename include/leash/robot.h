@@ -258,6 +258,8 @@ class Robot {
   [[nodiscard]] State state() const noexcept;
   // Absent if nothing on the robot keeps it from driving. A parked robot may have one too.
   [[nodiscard]] std::optional<Halt> halt() const;
+  // That reason, and then each other that stood at the last tick.
+  [[nodiscard]] std::vector<Halt> halts() const;
 
   // Takes a rotated key from the same file. If it throws std::runtime_error, the old key stays.
   void reload_key();

@@ -12,7 +12,4 @@ Area: orders. Status: fixed.
 `fieldViolation` and `batteryCharge` are required, and have no value for "unknown". So an unknown charge stays `battery_percent`,
 by default the 0 that sends a robot to charge.
 
-That argument covers only what Leash does not know. A pressed stop still reads `NONE` while `halt()` gives another reason, such
-as `base_overran`. Left to try: take `eStop` from the whole set of stops, and count a lost stop node as a stop.
-
 **Test.** `VehicleTest.TheSafetyStateIsNotClearUnderALocalStop`.

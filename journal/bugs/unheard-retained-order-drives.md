@@ -11,11 +11,6 @@ Area: orders. Status: fixed.
 **Fix.** The robot speaks MQTT 5 where the broker does, and asks for the flag as it was published. A flagged message must be dated
 within 5 s of the robot's clock.
 
-With no flag, only the date could tell. To ask that of every message would lock out each robot or fleet manager with a wrong
-clock, and refuse a delayed `cancelOrder`. To subscribe again after each message would show the flag in 3.1.1 too, but would make
-pauses wait behind a round trip. Neither was built. `vda/unflagged-old-order-drives` shows what is left.
-
-Those are costs, and no proof. Left to try: ask for a recent date of orders and `stopPause` alone. A delayed `cancelOrder` then
-still acts, and a wrong clock leaves the robot standing, with an error that says why.
+A message with no flag is [another bug](unflagged-old-order-drives.md).
 
 **Test.** `test_a_retained_order_that_comes_late_is_not_driven`, `test_a_broker_with_no_mqtt_5_serves_too`.

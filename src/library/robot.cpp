@@ -317,9 +317,16 @@ std::optional<Odometry> Robot::odometry() const {
 void Robot::clear_fault() noexcept { impl_->robot.base().clear_fault(); }
 
 std::optional<Halt> Robot::halt() const {
-  const log::Hindrance::Reason reason = impl_->hindrance();
-  if (reason == log::Hindrance::NONE) return {};
-  return Halt{log::code_of(reason), std::string(log::describe(reason))};
+  const std::vector<Halt> all = halts();
+  return all.empty() ? std::nullopt : std::optional(all.front());
+}
+
+std::vector<Halt> Robot::halts() const {
+  std::vector<Halt> all;
+  for (const auto reason : log::led_by(impl_->hindrance(), impl_->robot.hindrances())) {
+    all.push_back({log::code_of(reason), std::string(log::describe(reason))});
+  }
+  return all;
 }
 
 Robot::State Robot::state() const noexcept {

@@ -93,4 +93,11 @@ std::vector<Hindrance::Reason> members_of(Reasons set) {
   return members;
 }
 
+std::vector<Hindrance::Reason> led_by(Hindrance::Reason first, Reasons set) {
+  if (first == Hindrance::NONE) return {};
+  std::vector<Hindrance::Reason> all = members_of(set & ~as_set(first));
+  all.insert(all.begin(), first);
+  return all;
+}
+
 }  // namespace leash::log

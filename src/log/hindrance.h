@@ -27,5 +27,7 @@ std::string code_of(Hindrance::Reason reason);
 using Reasons = std::uint64_t;
 Reasons as_set(Hindrance::Reason reason);  // NONE gives the empty set.
 std::vector<Hindrance::Reason> members_of(Reasons set);
+// `first`, and then the rest of the set. Empty if `first` is NONE.
+std::vector<Hindrance::Reason> led_by(Hindrance::Reason first, Reasons set);
 
 }  // namespace leash::log

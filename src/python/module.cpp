@@ -191,6 +191,7 @@ void bind_robot(py::module_& module) {
       .def("clear_fault", forward(&Robot::clear_fault))
       .def("state", forward(&Robot::state))
       .def("halt", forward(&Robot::halt))
+      .def("halts", forward(&Robot::halts))
       .def("reload_key", &RunningRobot::reload_key);
 }
 

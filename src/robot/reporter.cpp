@@ -134,8 +134,11 @@ void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat
     *beat.mutable_sign_off() = sign_off_;
     farewell_.on_said(now);
   }
-  if (const auto why = pilot_.own_hindrance(now); why != telemetry_.hindrance()) {
+  const log::Hindrance::Reason why = pilot_.own_hindrance(now);
+  const auto others = log::members_of(pilot_.own_hindrances(now) & ~log::as_set(why));
+  if (why != telemetry_.hindrance() || !std::ranges::equal(others, telemetry_.other_hindrances())) {
     telemetry_.set_hindrance(why);
+    telemetry_.mutable_other_hindrances()->Assign(others.begin(), others.end());
     next_telemetry_ = now;
   }
   if (!std::exchange(told_trouble_, tally.timesheet.troubled()) && told_trouble_)

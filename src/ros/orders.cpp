@@ -156,14 +156,16 @@ void Orders::on_shared_sensor(const std::string& topic) {
 }
 
 void Orders::on_release(const Origin& origin, std::string_view what) {
-  bool released = false;
+  Rules::Release outcome = Rules::Release::kNothing;
   obey([&](Instant now) {
     const Result<Rules::Release> release = rules_->on_release(now, origin, what);
     if (!release) return warnings_.say(now, "a release was refused: " + release.error().message);
-    released = *release != Rules::Release::kNothing;
+    outcome = *release;
   });
-  if (!released) return;
-  voice_.inform(fmt::format("released: {:.300}", what));
+  if (outcome == Rules::Release::kNothing) return;
+  voice_.inform(outcome == Rules::Release::kDone
+                    ? fmt::format("released: {:.300}", what)
+                    : fmt::format("nothing stood that \"{}\" lifts", what));
   const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < topics_.size(); ++i) {
     if (verdict_.stops[i] != kPressed) continue;
@@ -259,9 +261,11 @@ std::string Orders::state() {
   std::string json;
   const std::lock_guard lock(mutex_);
   robot_.restraints().change([&](orders::Set& /*set*/) {
-    const log::Hindrance::Reason halt = robot_.hindrance();
-    json = halt == log::Hindrance::NONE ? rules_->state()
-                                        : rules_->state(log::code_of(halt), log::describe(halt));
+    std::vector<Rules::Halt> halts;
+    for (const auto reason : log::led_by(robot_.hindrance(), robot_.hindrances())) {
+      halts.push_back({log::code_of(reason), log::describe(reason)});
+    }
+    json = rules_->state(halts);
   });
   return json;
 }

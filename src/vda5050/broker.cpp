@@ -31,6 +31,7 @@ namespace leash::vda5050 {
 namespace {
 
 constexpr int kKeepAliveS = 15;
+constexpr std::uint32_t kSessionLastsS = 24 * 3600;
 constexpr Duration kHandshakeWithin = 15s;
 constexpr Duration kAddressAnswersWithin = 2s;
 constexpr Duration kGoodbyeWithin = 2s;
@@ -181,13 +182,13 @@ class Broker::Line {
     while (!closing_ && io::system_clock().now() < again) wait(-1, 0);
   }
 
-  // The session is clean, so the broker keeps no order for a robot that is away.
+  // The session outlasts the connection, so that the broker keeps a pause for a robot that is away.
   void connect(const std::string& host, int version) {
     static const int kStarted = mosquitto_lib_init();
     check(kStarted);
     std::string name = prefix_.substr(0, prefix_.size() - 1);
     std::ranges::replace(name, '/', '-');  // Mosquitto's patterns of access allow no slash.
-    session_.handle.reset(mosquitto_new(name.c_str(), true, this), mosquitto_destroy);
+    session_.handle.reset(mosquitto_new(name.c_str(), false, this), mosquitto_destroy);
     check(mosquitto_int_option(handle(), MOSQ_OPT_TCP_NODELAY, 1));
     check(mosquitto_int_option(handle(), MOSQ_OPT_PROTOCOL_VERSION, version));
     session_.has_mqtt_5 = version == MQTT_PROTOCOL_V5;
@@ -198,7 +199,14 @@ class Broker::Line {
     const Report will = connection(Connection::kBroken);
     check(mosquitto_will_set(handle(), will.topic.c_str(), static_cast<int>(will.text.size()),
                              will.text.data(), will.qos, will.retained));
-    check(mosquitto_connect(handle(), host.c_str(), settings_.port, kKeepAliveS));
+    mosquitto_property* lasts = nullptr;
+    if (session_.has_mqtt_5) {
+      mosquitto_property_add_int32(&lasts, MQTT_PROP_SESSION_EXPIRY_INTERVAL, kSessionLastsS);
+    }
+    const int dialled = mosquitto_connect_bind_v5(handle(), host.c_str(), settings_.port,
+                                                  kKeepAliveS, nullptr, lasts);
+    mosquitto_property_free_all(&lasts);
+    check(dialled);
     session_.may_lack_version = true;
     fcntl(mosquitto_socket(handle()), F_SETFD, FD_CLOEXEC);
     session_.kept_from_children = io::keep_from_children(mosquitto_socket(handle()));
@@ -278,7 +286,7 @@ class Broker::Line {
     std::string orders = prefix_ + "order";
     std::string actions = prefix_ + "instantActions";
     const std::array topics{orders.data(), actions.data()};
-    mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 0,
+    mosquitto_subscribe_multiple(handle(), nullptr, topics.size(), topics.data(), 1,
                                  session_.has_mqtt_5 ? MQTT_SUB_OPT_RETAIN_AS_PUBLISHED : 0,
                                  nullptr);
     mosquitto_subscribe_v5(handle(), &session_.last_subscription, (prefix_ + "connection").c_str(),
@@ -288,7 +296,9 @@ class Broker::Line {
   // Only now is it online, or the fleet manager's first order could be lost.
   void on_subscribed(int number, std::span<const int> granted) {
     if (number != session_.last_subscription) {
-      if (std::ranges::count(granted, 0) != 2) refuse("it lets the robot read no orders");
+      if (std::ranges::count_if(granted, [](int qos) { return qos <= 1; }) != 2) {
+        refuse("it lets the robot read no orders");
+      }
       return;
     }
     if (session_.refused) return;
@@ -308,9 +318,9 @@ class Broker::Line {
       if (session_.subscribed && says_broken(text)) send(connection(Connection::kOnline));
       return;
     }
-    const Delivery delivery = !message.retain       ? Delivery::kLive
-                              : session_.subscribed ? Delivery::kFlagged
-                                                    : Delivery::kStored;
+    using enum Delivery;
+    const Delivery delivery = session_.subscribed ? (message.retain ? kFlagged : kLive)
+                                                  : (message.retain ? kStored : kQueued);
     tell([&](const Client& client) { client.on_message(topic, text, delivery); });
   }
 

@@ -1,8 +1,8 @@
 #include "vda5050/replays.h"
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
+#include <cstring>
+#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
@@ -13,16 +13,17 @@ namespace {
 
 constexpr std::size_t kToTheSecond = std::string_view("2026-01-01T00:00:00").size();
 
-std::string to_the_second(WallTime time) {
-  return fmt::format("{:%FT%T}", fmt::gmtime(time.time_since_epoch() / 1s));
-}
-
 }  // namespace
 
-// The standard's timestamps are in UTC, and sort as text.
-bool is_recent(const std::string& timestamp, WallTime now) {
-  const std::string dated = shorten(timestamp, kToTheSecond);
-  return dated >= to_the_second(now - 5s) && dated <= to_the_second(now + 5s);
+bool is_within(double seconds, const std::string& timestamp, WallTime now) {
+  std::tm date{};
+  const char* rest = strptime(timestamp.c_str(), "%FT%T", &date);
+  if (rest == nullptr) return false;
+  // The standard asks for UTC, so a timestamp with no zone is in that.
+  std::tm zone{};
+  strptime(rest + std::strspn(rest, ".0123456789"), "%z", &zone);
+  const std::int64_t age_s = now.time_since_epoch() / 1s - (timegm(&date) - zone.tm_gmtoff);
+  return static_cast<double>(std::abs(age_s)) <= seconds;
 }
 
 // The median is the mark, so that no single wrong date moves it far.
@@ -34,7 +35,8 @@ bool Replays::is_old(std::string_view topic, std::string_view text, const std::s
   const bool is_full = heard.size() >= kKept;
   const auto later =
       std::ranges::count_if(heard, [&](const Heard& one) { return one.first > message.first; });
-  if ((is_full || was_lost_) && 2 * later >= std::ssize(heard) && !is_recent(timestamp, now)) {
+  if ((is_full || was_lost_) && 2 * later >= std::ssize(heard) &&
+      !is_within(kRecentS, timestamp, now)) {
     return true;
   }
   if (is_full) heard.pop_front();

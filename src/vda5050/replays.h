@@ -14,15 +14,17 @@
 
 namespace leash::vda5050 {
 
-// Whether that timestamp is within 5 s of `now`.
-bool is_recent(const std::string& timestamp, WallTime now);
+inline constexpr double kRecentS = 5;
+
+// Whether that timestamp is so near to `now`. False if it cannot be read.
+bool is_within(double seconds, const std::string& timestamp, WallTime now);
 
 class Replays {
  public:
   static constexpr std::size_t kKept = 32;  // For each topic.
 
   // True if the same bytes are among those that are kept. Once some have had to go, also if
-  // `timestamp` is before most of theirs, unless it `is_recent()`: a clock may have been set back.
+  // `timestamp` is before most of theirs, unless it is within 5 s: a clock may have been set back.
   bool is_old(std::string_view topic, std::string_view text, const std::string& timestamp,
               WallTime now);
 

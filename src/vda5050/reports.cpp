@@ -94,7 +94,11 @@ Report Reports::state(WallTime time, const Vehicle& vehicle, const Facts& facts)
   const Battery battery = facts.battery();
   const double charge = battery.percent.value_or(settings_.battery_percent);
   // Of the robot's safety system, Leash knows only the local stop, which ends with its cause.
-  const char* stop = facts.halt && facts.halt->type == "local_stop" ? "AUTOACK" : "NONE";
+  // A stop whose source cannot be trusted may be on.
+  const bool is_stopped = std::ranges::any_of(facts.halts, [](const Problem& halt) {
+    return halt.type == "local_stop" || halt.type.starts_with("stop_source_");
+  });
+  const char* stop = is_stopped ? "AUTOACK" : "NONE";
   Json state{{"driving", !facts.rested_at},
              {"paused", vehicle.is_paused()},
              {"operatingMode", vehicle.is_manual() ? "MANUAL" : "AUTOMATIC"},

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "vda5050/messages.h"
@@ -37,7 +38,7 @@ struct Facts {
   std::optional<Instant> lost_at;    // The last frame with no position.
   std::optional<Instant> rested_at;  // Its last tick, unless it may be moving.
   Instant driven_at;                 // Its last command that was not zero.
-  std::optional<Problem> halt;       // What else keeps it from driving.
+  std::vector<Problem> halts;        // What else keeps it from driving.
   std::optional<Battery> last_battery;
   double unseen_m = 0;  // As in robot::Whereabouts.
 

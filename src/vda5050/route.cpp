@@ -219,7 +219,7 @@ bool Route::advance(const Facts& facts, bool paused) {
   rested_at_ = facts.rested_at.value_or(rested_at_);
   if (const Pose* pose = facts.pose()) {
     gave_way_ |= step_ == Step::kActing && held_at_ && distance(*held_at_, *pose) > braking_m();
-    held_at_ = paused || facts.halt ? held_at_.value_or(*pose) : std::optional<Pose>();
+    held_at_ = paused || !facts.halts.empty() ? held_at_.value_or(*pose) : std::optional<Pose>();
   }
   if (cancelled_) {
     if (robot_.has_tasks()) robot_.set_limit({});

@@ -135,6 +135,7 @@ Settings read_settings(config::Table table, const std::string& robot, const guar
   number("node_tolerance_m", settings.node_tolerance_m, {0.01, 100});
   number("max_detour_m", settings.max_detour_m, {0.1, 100'000});
   number("theta_tolerance_rad", settings.theta_tolerance_rad, {0.01, std::numbers::pi});
+  number("max_order_age_s", settings.max_order_age_s, {1, 1e10});
   number("battery_percent", settings.battery_percent, {0, 100});
   number("max_load_kg", settings.max_load_kg, {0, 100'000});
   // A fleet manager keeps vehicles apart by their size, so no default is safe.

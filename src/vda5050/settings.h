@@ -41,6 +41,7 @@ struct Settings {
   double max_detour_m = 2;
   double theta_tolerance_rad = 0.2;
 
+  double max_order_age_s = 5;  // Also of a stopPause.
   Duration state_every = 1s;
   double battery_percent = 0;  // Until the robot's software tells.
   std::string series = "leash";

@@ -38,7 +38,11 @@ void Vehicle::on_message(const Facts& facts, std::string_view topic, std::string
   const char* old = only_asks
                         ? (delivery == Delivery::kStored ? kRetained : nullptr)
                         : why_old(facts.wall, topic, text, actions->front().timestamp, delivery);
-  for (const Action& action : *actions) on_instant_action(facts.now, action, old);
+  for (const Action& action : *actions) {
+    const bool frees = action.type == "stopPause" && old == nullptr;
+    on_instant_action(facts.now, action,
+                      frees ? why_not_new(facts.wall, action.timestamp, delivery) : old);
+  }
 }
 
 const char* Vehicle::why_old(WallTime now, std::string_view topic, std::string_view text,
@@ -46,10 +50,19 @@ const char* Vehicle::why_old(WallTime now, std::string_view topic, std::string_v
   const bool is_replay = replays_.is_old(topic, text, timestamp, now);
   replays_changed_ = true;
   if (delivery == Delivery::kStored) return kRetained;
-  if (delivery == Delivery::kFlagged && !is_recent(timestamp, now)) return kRetained;
+  if (delivery == Delivery::kFlagged && !is_within(kRecentS, timestamp, now)) return kRetained;
   return is_replay ? "it came before, or is older than those that did; send it with a new headerId "
                      "and timestamp, and check both clocks"
                    : nullptr;
+}
+
+// A bridge may hand over an old message with no flag, so only its date can show that it is new.
+const char* Vehicle::why_not_new(WallTime now, const std::string& timestamp,
+                                 Delivery delivery) const {
+  if (delivery == Delivery::kQueued) return "it was sent while the robot was away; send it again";
+  if (is_within(settings_.max_order_age_s, timestamp, now)) return nullptr;
+  return "its timestamp is not within max_order_age_s of the robot's clock, so it may be old; "
+         "send it again, and check both clocks";
 }
 
 void Vehicle::save_replays(bool awaited) {
@@ -66,6 +79,7 @@ void Vehicle::on_order(const Facts& facts, std::string_view text, Delivery deliv
   auto order = read_order(text, settings_);
   if (!order) return refuse(order.error());
   const char* old = why_old(facts.wall, "order", text, order->timestamp, delivery);
+  if (old == nullptr) old = why_not_new(facts.wall, order->timestamp, delivery);
   if (route_.holds(*order)) return;
   const auto refuse_for = [&](const char* why) { refuse(order->problem("orderError", why)); };
   if (old != nullptr) return refuse_for(old);
@@ -208,7 +222,7 @@ std::vector<Problem> Vehicle::problems(const Facts& facts) const {
     problem.references["orderId"] = route_.order().id;
     all.push_back(std::move(problem));
   };
-  if (facts.halt) add(*facts.halt);
+  std::ranges::for_each(facts.halts, add);
   if (std::max(unrested_since_, facts.driven_at) < facts.now - kRestShowsWithin &&
       std::ranges::count(all, kNoRest, &Problem::type) == 0) {
     add({kNoRest, "the robot is told to stand, but its base does not report that it is at rest"});

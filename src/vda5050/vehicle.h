@@ -17,6 +17,7 @@ inline constexpr Duration kLeastStateGap = 100ms;
 
 enum class Delivery : std::uint8_t {
   kLive,
+  kQueued,   // In the robot's session, while it was away.
   kFlagged,  // It was sent to be retained: just now, or long ago to a broker that is bridged.
   kStored,   // The broker had it before the connection.
 };
@@ -64,6 +65,9 @@ class Vehicle {
   // Null if it is not.
   const char* why_old(WallTime now, std::string_view topic, std::string_view text,
                       const std::string& timestamp, Delivery delivery);
+  // A further test, for what would let the robot move.
+  [[nodiscard]] const char* why_not_new(WallTime now, const std::string& timestamp,
+                                        Delivery delivery) const;
   void on_instant_action(Instant now, const Action& action, const char* why_old);
   void set_pause(bool paused);
   Progress perform(Instant now, const Action& action);

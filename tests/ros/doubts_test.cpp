@@ -63,6 +63,26 @@ TEST_F(LossTest, AHistoryMustBeHeardToItsEnd) {
   EXPECT_TRUE(after(0s).free);
 }
 
+TEST_F(LossTest, AReleaseOutlastsRestartsButCoversNoLaterMessage) {
+  is_there(kReliable);
+  counts(1);
+  EXPECT_TRUE(stands_for(10s));
+  for (const auto& [person, outcome] :
+       {std::pair(kPerson, Release::kDone), std::pair(kOther, Release::kNoneStood)}) {
+    const Origin origin = live(person);
+    EXPECT_EQ(rules.on_release(now, origin, "stop"), outcome);
+    rules.review(now);
+    EXPECT_TRUE(rules.take_note(now));
+  }
+  for (const std::uint64_t last : {1, 1, 2}) {
+    restart();
+    is_there(kReliable);
+    counts(last);
+    catch_up();
+    EXPECT_EQ(after(0s).free, last == 1);
+  }
+}
+
 TEST_F(LossTest, AMessageThatWasSentDuringARestartIsMissed) {
   comes_and_speaks(kReliable);
   for (const std::uint64_t last : {1, 2}) {

@@ -138,7 +138,7 @@ struct Floor : Robot {
   std::optional<double> limit_when_given;
   bool rests = true;
   bool sees = true;
-  Facts facts;
+  Facts facts{.wall = WallTime(1'767'225'600s)};  // As in with_header().
   Vehicle vehicle{settings, *this, false, load_replays()};
   Reports reports{settings};
   Vehicle::Due due;

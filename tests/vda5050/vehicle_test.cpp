@@ -195,6 +195,39 @@ TEST_F(VehicleTest, AnIdThatIsUsedAgainCancelsAnOrderButEndsNoPause) {
   EXPECT_EQ(task(), "");
 }
 
+TEST_F(VehicleTest, OnlyWhatIsKnownToBeNewLetsTheRobotMove) {
+  const auto dated = [](Json message, const char* timestamp) {
+    message["timestamp"] = timestamp;
+    return message;
+  };
+  for (const char* time :
+       {"2025-12-31T23:59:50.00Z", "2026-01-01T00:00:10Z", "now", "2026-01-01T00:00:00.00+01:00"}) {
+    send(dated(line("a", 0, 0, 1, 1), time));
+    send(dated(instant("startPause", std::string("p") + time), time));
+    send(dated(instant("stopPause", time), time));
+    EXPECT_TRUE(paused && task().empty()) << time;
+  }
+  const auto queue = [&](const char* topic, const Json& message) {
+    vehicle.on_message(facts, topic, message.dump(), Delivery::kQueued);
+    wait();
+  };
+  queue("order", line("a", 0, 0, 1, 1));
+  queue("instantActions", instant("stopPause", "queued"));
+  EXPECT_TRUE(paused && task().empty());
+  send(dated(line("a", 0, 0, 1, 1), "2026-01-01T01:00:02.123456+01:00"));
+  send(dated(instant("stopPause", "new"), "2025-12-31T23:59:58Z"));
+  EXPECT_FALSE(paused || task().empty());
+  queue("instantActions", dated(instant("cancelOrder", "c"), "2025-12-31T23:00:00Z"));
+  EXPECT_EQ(task(), "");
+}
+
+// Its clock was never set, so it has only its memory of messages to go by.
+struct ClocklessFloor : Floor {
+  explicit ClocklessFloor(const std::string& saved = "") : Floor("max_order_age_s = 1e10", saved) {
+    facts.wall = {};
+  }
+};
+
 TEST(Vehicle, NoOldMessageFreesARestartedRobot) {
   const std::string order = line("old", 0, 0, 1, 1).dump();
   const std::string go_on = instant("stopPause", "old").dump();
@@ -203,7 +236,7 @@ TEST(Vehicle, NoOldMessageFreesARestartedRobot) {
     return message;
   };
   for (const std::size_t since : {std::size_t{1}, 2 * Replays::kKept}) {
-    Floor before;
+    ClocklessFloor before;
     before.hear("order", order);
     before.hear("instantActions", go_on, true);
     ASSERT_NE(before.task(), "");
@@ -212,7 +245,7 @@ TEST(Vehicle, NoOldMessageFreesARestartedRobot) {
       before.send(later(instant("startPause", std::to_string(i))));
     }
     for (const std::string& saved : {before.replays, std::string("{")}) {
-      Floor after("", saved);
+      ClocklessFloor after(saved);
       after.paused = true;
       for (int twice = 0; twice < 2; ++twice) {
         after.hear("order", order);
@@ -633,10 +666,10 @@ TEST(Vehicle, NoRunOfOldMessagesEndsAPause) {
     one["timestamp"] = fmt::format("1970-01-01T01:{:02}:00.00Z", number);
     return one;
   };
-  Floor before;
+  ClocklessFloor before;
   for (int number = 0; number <= 40; ++number) before.send(message(number));
   for (const std::string& saved : {before.replays, std::string("{")}) {
-    Floor after("", saved);
+    ClocklessFloor after(saved);
     for (int number = 0; number <= 40; ++number) {
       after.send(message(number));
       EXPECT_TRUE(after.paused) << number;
@@ -710,7 +743,7 @@ TEST_F(VehicleTest, ABaseThatIsToldToStandButReportsNoRestIsAnError) {
 
 TEST_F(VehicleTest, TheSafetyStateIsNotClearUnderALocalStop) {
   EXPECT_EQ(state["safetyState"]["eStop"], "NONE");
-  facts.halt = {"local_stop"};
+  facts.halts = {{"local_stop"}};
   wait();
   EXPECT_EQ(state["safetyState"]["eStop"], "AUTOACK");
 }
@@ -743,7 +776,7 @@ TEST_F(VehicleTest, StateLeavesEachSecondAndAtEachChange) {
   int states = 0;
   for (int i = 0; i < 30; ++i, states += due.state ? 1 : 0) wait();
   EXPECT_EQ(states, 3);
-  facts.halt = {"camera_silent", "\xff"};
+  facts.halts = {{"camera_silent", "\xff"}};
   move_to(0, 7);
   EXPECT_EQ(errors(), "camera_silent");
   EXPECT_NEAR(state["agvPosition"]["theta"], 0.717, 0.001);

@@ -309,7 +309,9 @@ void Control::tell_status(Instant now) {
   RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
   waits_since_ = status.motion == wire::WAITING ? std::min(waits_since_, now) : kNever;
   if (waits_since_ < now - kWaitWorthAWord) status.relay_cause = pilot.logged_hindrance();
-  const std::tuple news(status.epoch, status.motion, status.hindrance, status.relay_cause);
+  status.hindrances = pilot.own_hindrances(now);
+  const std::tuple news(status.epoch, status.motion, status.hindrance, status.relay_cause,
+                        status.hindrances);
   if (std::exchange(told_, news) != news) options_.on_status(status);
 }
 

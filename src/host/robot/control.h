@@ -34,6 +34,7 @@ struct RobotStatus {
   std::string_view note;                                    // As in wire::Telemetry.
   // Why no plans come, once the robot has waited a few seconds for one.
   log::Hindrance::Reason relay_cause = log::Hindrance::NONE;
+  log::Reasons hindrances = 0;  // All of the robot's own.
 };
 
 struct RobotOptions {
@@ -151,7 +152,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   Cameras cameras_;
   FrameEncoder encoder_{options_.pixels};
   Recorder recorder_{options_.keep_image, options_.film, options_.on_halt};
-  std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason, log::Hindrance::Reason>>
+  std::optional<
+      std::tuple<Epoch, wire::Motion, log::Hindrance::Reason, log::Hindrance::Reason, log::Reasons>>
       told_;
   Instant waits_since_ = kNever;  // For a plan.
   Tasks tasks_;

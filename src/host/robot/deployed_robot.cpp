@@ -316,6 +316,7 @@ void DeployedRobot::on_status(const RobotStatus& status) {
                               static_cast<std::uint32_t>(status.epoch)));
   }
   motion_ = status.motion;
+  hindrances_ = status.hindrances;
   hindrance_ = status.hindrance;
   relay_cause_ = status.relay_cause;
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;

@@ -111,6 +111,7 @@ class DeployedRobot {
 
   [[nodiscard]] wire::Motion motion() const { return motion_; }
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
+  [[nodiscard]] log::Reasons hindrances() const { return hindrances_; }
   [[nodiscard]] log::Hindrance::Reason relay_cause() const { return relay_cause_; }
   // As in Whereabouts.
   [[nodiscard]] double unseen_m() const { return unseen_m_; }
@@ -153,6 +154,7 @@ class DeployedRobot {
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
+  std::atomic<log::Reasons> hindrances_ = 0;
   std::atomic<log::Hindrance::Reason> relay_cause_ = log::Hindrance::NONE;
   std::atomic<double> unseen_m_ = 0;
   log::Hindrance::Reason told_halt_ = log::Hindrance::NONE;

@@ -115,33 +115,38 @@ class FleetLink::Running final : vda5050::Robot {
     if (facts.rested_at < facts.now - kRestLasts) facts.rested_at.reset();
     facts.driven_at = robot_.base().driven_at();
     facts.unseen_m = robot_.unseen_m();
-    facts.halt = halt();
+    facts.halts = halts();
     return facts;
   }
 
-  std::optional<vda5050::Problem> halt() {
+  std::vector<vda5050::Problem> halts() {
     std::vector<std::string> others;
     bool has_zero_limit = false;
+    bool has_hold = false;
     robot_.restraints().change([&](const orders::Set& set) {
       for (const orders::Restraint& one : set.all()) {
         const bool is_own = is_fleet_pause(one) || one.key.source == orders::Source::kNoPosition;
         if (one.terms.um_s != 0 || is_own) continue;
         others.push_back(one.describe());
         has_zero_limit |= one.key.effect == orders::Effect::kLimit;
+        has_hold |= one.key.effect == orders::Effect::kHold;
       }
     });
-    log::Hindrance::Reason reason = robot_.hindrance();
-    if (reason == log::Hindrance::NONE) reason = robot_.relay_cause();
-    if (reason == log::Hindrance::ZERO_SPEED_LIMIT && !has_zero_limit)
-      reason = log::Hindrance::NONE;
-    if (reason != log::Hindrance::NONE && reason != log::Hindrance::HELD) {
-      return {{log::code_of(reason),
-               std::string(log::describe(reason)),
-               {},
-               log::is_base_fault(reason)}};
+    using log::Hindrance;
+    const Hindrance::Reason own = robot_.hindrance();
+    const Hindrance::Reason first = own == Hindrance::NONE ? robot_.relay_cause() : own;
+    std::vector<vda5050::Problem> all;
+    for (const Hindrance::Reason reason : log::led_by(first, robot_.hindrances())) {
+      if (reason == Hindrance::HELD || (reason == Hindrance::ZERO_SPEED_LIMIT && !has_zero_limit))
+        continue;
+      all.push_back({log::code_of(reason),
+                     std::string(log::describe(reason)),
+                     {},
+                     log::is_base_fault(reason)});
     }
-    if (others.empty()) return std::nullopt;
-    return {{log::code_of(log::Hindrance::HELD), fmt::to_string(fmt::join(others, "; "))}};
+    if (has_hold || (all.empty() && !others.empty()))
+      all.push_back({log::code_of(Hindrance::HELD), fmt::to_string(fmt::join(others, "; "))});
+    return all;
   }
 
   vda5050::Report connection(vda5050::Connection state) {

@@ -214,6 +214,9 @@ std::vector<std::string> causes_in(const Lapse& lapse) {
   if (lapse.camera_gap_ms() > 0)
     causes.push_back(
         fmt::format("the camera gave no fresh frame for {} ms", lapse.camera_gap_ms()));
+  if (lapse.oversized_ms() > 0) {
+    causes.push_back(fmt::format("its frames were too large for {} ms", lapse.oversized_ms()));
+  }
   if (lapse.camera_lag_ms() > 0) causes.push_back(describe_camera_lag(lapse.camera_lag_ms()));
   if (lapse.sync_ms() > 0) {
     causes.push_back(fmt::format("the next plan waited {} ms for the log's disk", lapse.sync_ms()));

@@ -278,7 +278,11 @@ bool is_brief_stop(const RobotState& robot) {
 
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;
-  return words_for(robot.telemetry().hindrance(), robot.telemetry());
+  std::string words = words_for(robot.telemetry().hindrance(), robot.telemetry());
+  for (const int other : robot.telemetry().other_hindrances()) {
+    words += fmt::format("; also, {}", log::describe(static_cast<log::Hindrance::Reason>(other)));
+  }
+  return words;
 }
 
 std::optional<std::string> pause_of(const RobotState& robot) {

@@ -209,6 +209,8 @@ class Robot:
     def state(self) -> State: ...
     def halt(self) -> Halt | None:
         """Why it is halted or held. A parked robot may have a reason too."""
+    def halts(self) -> list[Halt]:
+        """That reason, and then each other that stood at the last tick."""
     def reload_key(self) -> None:
         """Takes a rotated key from the same file. On RuntimeError the old key stays."""
 

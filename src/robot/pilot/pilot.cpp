@@ -495,19 +495,36 @@ log::Reasons Pilot::stops() const {
   return limit | log::as_set(stop_reason_) | other_stops_;
 }
 
+Pilot::Findings Pilot::find_hindrances(Instant now) const {
+  using log::Hindrance;
+  const auto when = [](bool holds, Hindrance::Reason why) { return holds ? why : Hindrance::NONE; };
+  return {when(local_stop_ && !only_held_, stop_reason_),
+          when(speed_limit_um_s() == 0, Hindrance::ZERO_SPEED_LIMIT),
+          feed_.failing() ? Hindrance::LOG_FAILED
+                          : when(feed_.in_flight_for(now) > settings_.limits.accept_within,
+                                 Hindrance::LOG_STALLED),
+          base_contact_.hindrance(),
+          when(now - camera_seen_at_ > kCameraSilence, oversized_at_ >= now - kCameraSilence
+                                                           ? Hindrance::FRAMES_TOO_LARGE
+                                                           : Hindrance::CAMERA_SILENT),
+          // Frames come and ticks do not, as when the base's send() never returns.
+          when(now - reported_at_ > kMotorLoopSilence, Hindrance::COMMANDS_LATE),
+          when(only_held_, Hindrance::HELD)};
+}
+
 log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
-  if (local_stop_ && !only_held_) return stop_reason_;
-  if (speed_limit_um_s() == 0) return log::Hindrance::ZERO_SPEED_LIMIT;
-  if (feed_.failing()) return log::Hindrance::LOG_FAILED;
-  if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;
-  if (const auto reason = base_contact_.hindrance(); reason != log::Hindrance::NONE) return reason;
-  if (now - camera_seen_at_ > kCameraSilence) {
-    return oversized_at_ >= now - kCameraSilence ? log::Hindrance::FRAMES_TOO_LARGE
-                                                 : log::Hindrance::CAMERA_SILENT;
+  for (const log::Hindrance::Reason reason : find_hindrances(now)) {
+    if (reason != log::Hindrance::NONE) return reason;
   }
-  // Frames come and ticks do not, as when the base's send() never returns.
-  if (now - reported_at_ > kMotorLoopSilence) return log::Hindrance::COMMANDS_LATE;
-  return only_held_ ? log::Hindrance::HELD : log::Hindrance::NONE;
+  return log::Hindrance::NONE;
+}
+
+log::Reasons Pilot::own_hindrances(Instant now) const {
+  log::Reasons all = stops();
+  for (const log::Hindrance::Reason reason : find_hindrances(now)) {
+    if (reason != log::Hindrance::NONE) all |= log::as_set(reason);
+  }
+  return all;
 }
 
 bool Pilot::send_order(const std::optional<guard::Schedule>& durable,

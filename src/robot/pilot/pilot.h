@@ -2,6 +2,7 @@
 // to the log before the Guard may see it. It also logs what the Guard then does.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -60,7 +61,10 @@ class Pilot {
   // False if no plan could ever come of the frame, so do not send it: it is already too old, is
   // from the future, or its number or capture time is not above the last frame's.
   bool note_frame(Instant now, FrameNumber number, Instant captured);
-  void note_oversized_frame(Instant now) { oversized_at_ = now; }
+  void note_oversized_frame(Instant now) {
+    oversized_at_ = now;
+    waits_.on_oversized_frame();
+  }
   // The frame left for a relay, with the current instruction, as bytes that have this checksum.
   void note_sent(FrameNumber number, std::uint32_t checksum);
 
@@ -143,6 +147,8 @@ class Pilot {
   [[nodiscard]] wire::Motion motion(Instant now) const;
   // Why they would be, of the causes that lie in the robot itself.
   [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
+  // That one, and all that stand beside it.
+  [[nodiscard]] log::Reasons own_hindrances(Instant now) const;
   // Every stop, halt and hold that stands, whichever hindrance comes first.
   [[nodiscard]] log::Reasons stops() const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -201,6 +207,9 @@ class Pilot {
   [[nodiscard]] guard::Refusal in_detail(guard::Refusal why) const;
   void log_report(Instant now, const guard::Report& report);
   void log_hindrance(Instant now);
+  // The best explanation is first. Those that do not hold are NONE.
+  using Findings = std::array<log::Hindrance::Reason, 7>;
+  [[nodiscard]] Findings find_hindrances(Instant now) const;
   bool send_order(const std::optional<guard::Schedule>& durable,
                   const std::optional<guard::Schedule>& fallback = {});
   [[nodiscard]] std::optional<guard::Refusal> obstacle() const;

@@ -7,6 +7,7 @@
 namespace leash::robot {
 
 void Waits::on_frame(FrameNumber frame, Duration age, Duration gap) {
+  last_frame_ = frame;
   camera_lag_ = age > accept_within_ / 2 ? age : 0s;
   if (gap > log::kLongestFrameGap) last_gap_ = {frame, gap};
 }
@@ -33,7 +34,10 @@ std::optional<log::Lapse> Waits::on_report(Instant now, const guard::Report& rep
 
   log::Lapse lapse;
   const Duration gap = std::max(silence, last_gap_.first > *leased ? last_gap_.second : 0us);
-  if (gap > log::kLongestFrameGap) lapse.set_camera_gap_ms(gap / 1ms);
+  if (gap > log::kLongestFrameGap) {
+    oversized_after_ >= *leased ? lapse.set_oversized_ms(gap / 1ms)
+                                : lapse.set_camera_gap_ms(gap / 1ms);
+  }
   lapse.set_camera_lag_ms(camera_lag_ / 1ms);
   // The briefest sync may happen to span the start of one tick.
   if (synced_for_ > kTickPeriod) lapse.set_sync_ms(synced_for_ / 1ms);

@@ -16,6 +16,7 @@ class Waits {
 
   // A fresh frame has come, `age` after its capture and `gap` after the last.
   void on_frame(FrameNumber frame, Duration age, Duration gap);
+  void on_oversized_frame() { oversized_after_ = last_frame_; }
   void on_sent(Instant now, FrameNumber frame);
   void on_answer(FrameNumber frame);
   // For every tick. `silence` has passed since the last fresh frame. Gives a record if a lease has
@@ -30,6 +31,8 @@ class Waits {
   Duration accept_within_;
   Duration camera_lag_{};
   std::pair<FrameNumber, Duration> last_gap_;  // With the frame that ended it.
+  FrameNumber last_frame_{};
+  std::optional<FrameNumber> oversized_after_;
   FrameNumber last_sent_{};
   std::deque<std::pair<FrameNumber, Instant>> unanswered_;
   Duration synced_for_{};              // While a plan waited, since the last one started.

@@ -1,6 +1,7 @@
 #include "ros/orders/doubts.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <ranges>
 #include <utility>
 
@@ -115,7 +116,9 @@ bool Doubts::review(const Attention& attention) {
   bool stands = false;
   for (auto& [id, publisher] : publishers_) {
     if (publisher.imposed && set_->find(key_of(id)) == nullptr) {
-      publisher.heard = std::max(publisher.heard, *std::exchange(publisher.imposed, {}));
+      publisher.released = std::max(publisher.released, *std::exchange(publisher.imposed, {}));
+      publisher.heard = std::max(publisher.heard, publisher.released);
+      changed_ = true;
       publisher.doubted_at = kLongAgo;
       publisher.settle(now);
     }
@@ -136,6 +139,21 @@ std::set<std::string> Doubts::topics_to_ask() const {
     if (one.reliable && one.there_until == kNever && !one.is_counted()) topics.insert(one.topic);
   }
   return topics;
+}
+
+nlohmann::json Doubts::save() const {
+  nlohmann::json saved = nlohmann::json::array();
+  for (const auto& [id, publisher] : publishers_) {
+    if (publisher.released > 0) saved.push_back({{"id", id}, {"up_to", publisher.released}});
+  }
+  return saved;
+}
+
+void Doubts::load(const nlohmann::json& saved) {
+  for (const nlohmann::json& entry : saved) {
+    Publisher& publisher = find(entry.at("id"));
+    publisher.heard = publisher.released = entry.at("up_to");
+  }
 }
 
 }  // namespace leash::ros

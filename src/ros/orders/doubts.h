@@ -5,9 +5,11 @@
 #pragma once
 
 #include <cstdint>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "orders/set.h"
 #include "ros/dds/publishers.h"
@@ -39,6 +41,11 @@ class Doubts {
   // Those on which a publisher in doubt would tell its count, if it were asked.
   [[nodiscard]] std::set<std::string> topics_to_ask() const;
 
+  // The lost messages whose stops a person has released. load() throws as JSON does.
+  [[nodiscard]] nlohmann::json save() const;
+  void load(const nlohmann::json& saved);
+  bool take_change() { return std::exchange(changed_, false); }
+
  private:
   struct Publisher {
     std::string topic;  // Empty until it is found. Its packets may come first.
@@ -48,6 +55,7 @@ class Doubts {
     Instant there_until = kLongAgo;
     std::uint64_t written = 0;
     std::uint64_t heard = 0;
+    std::uint64_t released = 0;  // Those up to this one count as heard.
     Instant counted_at = kLongAgo;
     Instant doubted_at = kLongAgo;
     Instant stands_from = kNever;  // The robot does, for this publisher's sake.
@@ -66,6 +74,7 @@ class Doubts {
 
   orders::Set* set_;
   Publishers<Publisher> publishers_;
+  bool changed_ = false;
   Instant last_loss_;  // A count from before this shows nothing of a publisher that is found later.
 };
 

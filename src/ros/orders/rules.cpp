@@ -77,6 +77,7 @@ void Rules::load(const std::string& note, const std::vector<bool>& marked) {
     times_.saved_lead = Duration(saved.at("wall_lead_us").get<std::int64_t>());
   }
   releases_.load(saved.at("releases"), times_);
+  doubts_.load(saved.value("released_losses", Json::array()));
   hold_.load(saved.at("hold"), times_);
   limit_.load(saved.at("speed_limit"), times_);
   instructions_.load(saved.at("instruction"), times_);
@@ -98,6 +99,7 @@ std::string Rules::note() const {
                {"wall_lead_us", times_.wall_lead.count()},
                {"stops", Json::object()},
                {"releases", releases_.save(times_)},
+               {"released_losses", doubts_.save()},
                {"hold", hold_.save(times_)},
                {"speed_limit", limit_.save(times_)},
                {"instruction", instructions_.save(times_)},
@@ -111,6 +113,7 @@ std::optional<std::string> Rules::take_note(Instant now) {
   due |= hold_.is_to_be_saved(now);
   due |= std::exchange(noted_all_, attention_.sure()) != attention_.sure();
   due |= releases_.take_change();
+  due |= doubts_.take_change();
   due |= instructions_.take_change();
   due |= pins_.take_change();
   due |= std::exchange(wall_stepped_, false);
@@ -282,7 +285,7 @@ Result<Rules::Release> Rules::lift_all(const Origin& origin, std::string_view wh
     case Releases::Verdict::kObey:
       break;
   }
-  return lift_named(word, ids);
+  return ids.empty() ? Release::kNoneStood : lift_named(word, ids);
 }
 
 LimitTopic& Rules::topic_of(Effect effect) { return effect == Effect::kHold ? hold_ : limit_; }
@@ -376,7 +379,9 @@ Rules::Verdict Rules::review(Instant now) {
   return verdict;
 }
 
-std::string Rules::state(std::string_view halt_code, std::string_view halt) const {
+std::string Rules::state(std::span<const Halt> halts) const {
+  Json reasons = Json::array();
+  for (const Halt& one : halts) reasons.push_back({{"code", one.code}, {"text", one.text}});
   Json restraints = Json::array();
   for (const orders::Restraint& one : set_->all()) {
     const orders::SourceRules& rules = rules_of(one.key.source);
@@ -394,7 +399,8 @@ std::string Rules::state(std::string_view halt_code, std::string_view halt) cons
        {"speed_limit", limit_um_s == guard::kNoSpeedLimit ? Json() : Json(limit_um_s / 1e6)},
        {"held", held},
        {"stopped", stopped},
-       {"halt", halt.empty() ? Json() : Json{{"code", halt_code}, {"text", halt}}},
+       {"halt", halts.empty() ? Json() : reasons.front()},
+       {"halts", reasons},
        {"catching_up", !attention_.sure()},
        {"parked", instructions_.is_parked()},
        {"tasks_id", id_of(instructions_)},

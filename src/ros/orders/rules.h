@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,7 +44,11 @@ class Rules {
     bool parks = false;
     bool idle = false;  // As in ChoiceTopic.
   };
-  enum class Release : std::uint8_t { kNothing, kDone };
+  struct Halt {
+    std::string code;
+    std::string_view text;
+  };
+  enum class Release : std::uint8_t { kNothing, kNoneStood, kDone };
 
   // It starts out deaf. `now` starts from zero with each `boot` of the computer. `set` must outlive
   // it, and has what was saved.
@@ -101,8 +106,7 @@ class Rules {
   // Call it several times a second, and after each of the above.
   Verdict review(Instant now);
   // What stands, whose it is and what names it, as JSON.
-  [[nodiscard]] std::string state(std::string_view halt_code = {},
-                                  std::string_view halt = {}) const;
+  [[nodiscard]] std::string state(std::span<const Halt> halts = {}) const;
   // A stop stands that 0.4.0 knows only as one by hand on that topic.
   [[nodiscard]] bool is_marked(std::size_t index) const;
   // Who gave which order, if that should be saved now.

@@ -48,7 +48,7 @@ def line(order, places, update=0, first=0, base=None):
 class FleetManager:
     """Of one vehicle. Its broker asks for a certificate and a password."""
 
-    def __init__(self, site, vehicle="robot-1", version="2.1.0"):
+    def __init__(self, site, vehicle="robot-1", version="2.1.0", more=""):
         self.site, self.vehicle, self.version, self.events = site, vehicle, version, []
         self.port = free_port()
         self.url = f"mqtts://127.0.0.1:{self.port}"
@@ -59,7 +59,7 @@ class FleetManager:
         site.write("broker.conf",
                    f"user root\npassword_file passwords\nlistener {self.port} 127.0.0.1\n"
                    "cafile ca.crt\ncertfile broker.crt\nkeyfile broker.key\n"
-                   "require_certificate true\n")
+                   f"require_certificate true\n{more}")
         self.start_broker()
         need(wait_for(lambda: " running" in site.said("broker"), PATIENCE_S), "no broker started")
         self.master = site.spawn("master", "node", SOURCE / "master.js", self.url, version, vehicle,
@@ -85,6 +85,7 @@ class FleetManager:
                 "password_file": "password", "map_id": "floor", "state_every_ms": 200,
                 "instruction": "drive to x={x} y={y}", "length_m": 1, "width_m": 1, "height_m": 1,
                 } | keys
+        keys = {key: value for key, value in keys.items() if value is not None}
         return ("[vda5050]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys)
                 + 'actions = [{type = "pick", instruction = "pick up the {loadType}"}]\n')
 
@@ -124,11 +125,11 @@ class FleetManager:
         self._do("act", {"actionType": kind, "actionId": name, "blockingType": "HARD"})
         return self.hears(name)
 
-    def publish(self, topic, body, retain=False):
+    def publish(self, topic, body, retain=False, qos=1):
         """With no check of it."""
         header = {"headerId": 0, "timestamp": f"{datetime.now(timezone.utc):%FT%T.%fZ}",
                   "version": self.version, "manufacturer": "leash", "serialNumber": self.vehicle}
-        self._do("publish", topic, json.dumps(header | body), retain)
+        self._do("publish", topic, json.dumps(header | body), retain, qos)
         self.hears("published", topic.__eq__)
 
 

@@ -6,6 +6,8 @@ import ssl
 import threading
 from pathlib import Path
 
+import pytest
+
 from rig import ROOT, Kserve, free_port, isolate, nft, run, slow, steady, wait_for
 from rig.vda5050 import PATIENCE_S, FleetManager, line
 
@@ -24,6 +26,40 @@ def test_a_retained_order_that_comes_late_is_not_driven(site):
     assert not manager.state(lambda state: state["orderId"] or "retained" in str(state))["orderId"]
     manager.publish("order", line("new", [0, 9]), retain=True)
     robot.drives()
+
+
+def test_an_old_order_whose_flag_a_bridge_has_cleared_is_not_driven(site):
+    site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
+    manager = FleetManager(site)
+    robot = site.robot(task="", rest=manager.table())
+    manager.locates()
+    manager.publish("order", line("old", [0, 9]) | {"timestamp": "2020-01-01T00:00:00.00Z"})
+    assert not manager.state(lambda state: state["orderId"] or "clock" in str(state))["orderId"]
+    manager.publish("order", line("new", [0, 9]))
+    robot.drives()
+
+
+@pytest.mark.parametrize("qos, more", [(1, ""), (0, "queue_qos0_messages true\n")])
+def test_a_pause_waits_at_the_broker_for_a_robot_that_is_cut_off(make_site, qos, more):
+    isolate()
+    site = make_site()
+    site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
+    manager = FleetManager(site, more=more + "listener 1883 127.0.0.1\n")
+    robot = site.robot(task="", rest=manager.table(
+        broker="mqtt://127.0.0.1", ca_file=None, certificate_file=None, key_file=None))
+    manager.locates()
+    manager.assign(line("a", [0, 900]))
+    robot.drives()
+    nft("table ip off { chain in { type filter hook input priority 0; "
+        "tcp dport 1883 tcp flags & rst == 0 reject with tcp reset; "
+        "tcp sport 1883 tcp flags & rst == 0 reject with tcp reset; }; }")
+    manager.publish("order", {})  # So that the broker finds the connection broken.
+    says(manager, "CONNECTIONBROKEN")
+    manager.publish("instantActions", {"actions": [
+        {"actionType": "startPause", "actionId": "p", "blockingType": "HARD"}]}, qos=qos)
+    nft("delete table ip off")
+    assert manager.state(lambda state: "FINISHED" in str(state["actionStates"]))["paused"]
+    assert robot.do("v") == 0
 
 
 def test_an_earlier_connections_will_is_answered(site):

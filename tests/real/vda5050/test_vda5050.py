@@ -289,6 +289,37 @@ def test_the_manager_is_told_what_keeps_the_robot_still(site):
     manager.sees_error("no_relay")
 
 
+def test_no_reason_to_stand_hides_another(site):
+    (site.folder / "robot-1.log").mkdir()
+    (site.folder / "robot-1.log/base_overran").touch()
+    manager, robot = start(site)
+    manager.assign(line("a", [0, 900]))
+    assert manager.state(lambda state: state["orderId"])["safetyState"]["eStop"] == "NONE"
+    robot.do("robot.set_local_stop(True); robot.set_hold(True)")
+    robot.do("sound, camera = camera, lambda captured: None")
+    codes = {"base_overran", "local_stop", "held", "camera_silent"}
+    state = manager.state(lambda state: codes <= {one["errorType"] for one in state["errors"]})
+    assert state["safetyState"]["eStop"] == "AUTOACK"
+    told = robot.do("[one.code for one in robot.halts()]")
+    assert told[0] == "base_overran" and codes <= set(told)
+    assert wait_for(lambda: all(words in str(site.status()) for words in (
+        "ran faster", "local stop is on", "no fresh frames")), PATIENCE_S)
+    robot.do("robot.set_local_stop(False); robot.set_hold(False); robot.clear_fault()")
+    robot.do("camera = sound")
+    robot.drives()
+
+
+def test_nor_does_great_noise_hide_a_stuck_position(site):
+    manager, robot = start(site)
+    manager.assign(line("a", [0, 900]))
+    robot.drives()
+    robot.do("import itertools; jumps = itertools.cycle([-0.4, 0.4])\n"
+             "last_x, camera = x, lambda at: robot.add_frame(\n"
+             "  at, jpeg, [last_x + next(jumps), y, yaw, v, w])")
+    state = manager.state(lambda state: "orderStuck" in str(state) or robot.do("x - last_x") > 5)
+    assert "localiser" in str(state)
+
+
 def test_a_position_that_is_stuck_but_for_its_noise_ends_the_order(site):
     manager, robot = start(site)
     robot.do("camera = lambda at: robot.add_frame(at, jpeg, [random.gauss(0, 0.01), y, yaw, v, w])")

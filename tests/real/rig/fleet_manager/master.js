@@ -41,7 +41,7 @@ const commands = {
       actionStatus !== "RUNNING" && tell(action.actionId, actionStatus),
     onActionError: error => tell(action.actionId, error.errorType),
   }),
-  publish: (topic, text, retain) => raw.publish(prefix + topic, text, { retain, qos: 1 },
+  publish: (topic, text, retain, qos) => raw.publish(prefix + topic, text, { retain, qos },
     () => tell("published", topic)),
 };
 

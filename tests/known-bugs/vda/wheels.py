@@ -1,1 +1,0 @@
-../bases/wheels.py
