@@ -77,7 +77,9 @@ class BridgeTest : public testing::Test {
 
   // Until the bridge has taken it, or refused it for what it says.
   void release(const std::string& what) {
-    const auto answers = [&] { return count("released: ") + count(R"(is not "stop")"); };
+    const auto answers = [&] {
+      return count("released: ") + count("nothing stood") + count(R"(is not "stop")");
+    };
     const std::size_t earlier = answers();
     ASSERT_TRUE(eventually([&] {
       if (!has_caught_up()) return false;

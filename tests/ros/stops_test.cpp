@@ -153,7 +153,7 @@ TEST_F(BridgeTest, AReleaseThatIsLeftRepeatingUndoesNoLaterStop) {
       peer.text(topic("leash/release"), "stop", Offer::kReliable);
     }
   });
-  ASSERT_TRUE(says("released: stop") && reaches(0.5));
+  ASSERT_TRUE(says("nothing stood") && reaches(0.5));
   say_and_exit(true);
   ASSERT_TRUE(says("held by a stop from a person"));
   EXPECT_TRUE(stays_at_rest());
