@@ -1,6 +1,6 @@
 # A segment with a bad sector was never deleted
 
-Area: logs. Status: fixed.
+Area: logs. Status: open.
 
 **Found by** a model reading the code.
 
@@ -8,9 +8,8 @@ Area: logs. Status: fixed.
 
 **Cause.** The robot kept the segment in case the sector could be read, with no end to that hope.
 
-**Fix.** It tries for a day of running beyond `keep_days`. It then deletes the segment, once the archive has confirmed the checksum of all
-that can be read.
+**Tried.** The segment went a day after `keep_days`, once the archive had all that could be read: [the patch](../paths/bad-sector-given-up-by-age.patch), for c67e6b94.
+A model that tested it made a card fail for 3 s at a backlog's first upload. Zeros were archived and sound segments deleted, so it was taken back.
+Left to try: count the day from the first failed read.
 
-**Test.** `Archiving.GivesUpABadSectorADayAfterItsSegmentsTime`.
-
-**Cost.** An archive that had the segment whole gets a second copy, with zeros for that sector.
+**Test.** The patch has one.

@@ -1,6 +1,6 @@
 # Noise of over 0.2 m hid a frozen position
 
-Area: orders. Status: fixed.
+Area: orders. Status: partly fixed.
 
 **Found by** a model that mended the test for frozen positions.
 
@@ -14,6 +14,9 @@ position has followed the commands for 2 m, or has gone 10 m.
 
 Summing the angles of the position's path, in place of counting reversals, called 2 of 100 sound drives stuck after a correction.
 A position that drifts as the robot is told to drive is what a sound localiser gives, so nothing can tell those apart.
+
+**What is left.** A stray position widens the noise while a held robot's commands cannot lead further, which frees it for a while:
+`vda/noise-at-rest-unfreezes-position`. Left to try: keep a place stuck until the position has stayed away from it.
 
 **Test.** `Whereabouts.NoNoiseHidesAStuckPosition`, `NoiseSlipAndCorrectionsMakeNoSoundPositionStuck`, `test_nor_does_great_noise_hide_a_stuck_position`.
 

@@ -12,4 +12,4 @@ Area: cameras. Status: fixed.
 
 **Test.** `StampClockTest.NoDelayHidesAGreatLeadUntilAClockIsSetOrItsNodeRestarts`, and `AGreatLeadThatWasSeenOnceIsTakenOffALateStamp`.
 
-**Cost.** A node whose clock is slewed back from such a lead must be restarted.
+**Cost.** A node whose clock is slewed back from such a lead, or stepped by less than a frame's period, must be restarted.

@@ -1,6 +1,6 @@
 # A camera stayed refused after a small step of its clock
 
-Area: cameras. Status: fixed.
+Area: cameras. Status: open.
 
 **Found by** a model testing the ROS bridge.
 
@@ -8,9 +8,8 @@ Area: cameras. Status: fixed.
 
 **Cause.** Only a stamp before the last one counted as a step. A step of less than a period gives none.
 
-**Fix.** A delay leaves the gaps between stamps as they were, and a step shortens one. So a gap that is short by most of the lead
-counts too. As before, the lead must fall at that very stamp, and is back if it shows again within 5 s.
+**Tried.** A gap between stamps that was short by most of the lead counted as a step: [the patch](../paths/short-gap-as-clock-step.patch), for c67e6b94.
+A model that tested it sent one prompt frame among late ones. That passed for a step, and plans drove 596 ms after their exposure, so it was taken back.
+Left to try: also ask that the frames' arrivals kept their pace.
 
-**Test.** `StampClockTest.AStepOfLessThanAPeriodEndsAGreatLeadButADelayOfThatSizeDoesNot`.
-
-**Cost.** A node must still be restarted if its clock is slewed, or if the message at the step is lost. Both look like a delay.
+**Test.** `ros/stepped-camera-clock-stays-refused`.

@@ -38,7 +38,6 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   const bool has_open = open != segments.rend();
   if (has_open) segments.erase(open.base(), segments.end());
   const std::size_t expired = ages_.count_older_than(keep_, segments);
-  const std::size_t long_expired = ages_.count_older_than(keep_ + kSalvagedStays, segments);
   if (segments.size() >= 2) {
     last_bytes_ = segments.end()[-2].bytes;
     last_span_ = ages_.span_of(segments.end()[-2], segments.back());
@@ -64,8 +63,7 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
                       (i < in_turn || (archive != nullptr && hours_left() < kRoomWanted.count()));
     for (const io::FileInfo& file : segment.files()) {
       if (archive != nullptr && (goes || !copied_.contains(file.name))) {
-        const Copy made =
-            TRY(copy(*archive, file, goes || !trusts_sizes_, goes && i < long_expired));
+        const Copy made = TRY(copy(*archive, file, goes || !trusts_sizes_));
         if (made != Copy::kSkipped) check_is_due_ |= copied_.insert(file.name).second;
         if (made != Copy::kHeld) {
           in_turn = 0;
@@ -153,7 +151,7 @@ Result<> Archiver::check(ArchiveLink& archive) {
 }
 
 Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& segment,
-                                      bool must_confirm, bool gives_up_sectors) {
+                                      bool must_confirm) {
   if (const Result<> valid = check_segment(segment); !valid) {
     return skip(segment.name, valid.error());
   }
@@ -172,9 +170,7 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
   if (const std::optional<Error>& why = checksum->bad_sector) {
     trouble_ = fail("{} has a bad sector: {}", segment.name, why->message);
     // The archive may have it from before the sector went bad.
-    if (!gives_up_sectors && TRY(archive.ask(offer_of(segment))) == Reply::LISTED) {
-      return Copy::kSalvaged;
-    }
+    if (TRY(archive.ask(offer_of(segment))) == Reply::LISTED) return Copy::kSalvaged;
   }
   // The archive then finds that it has it all, so nothing crosses the radio twice.
   if (segment.name == open_.name && open_.sent > 0) TRY(send_parts(archive, segment.bytes));
@@ -195,7 +191,7 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
   }
   if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
   just_read_back_.insert(segment.name);
-  return checksum->bad_sector && !gives_up_sectors ? Copy::kSalvaged : Copy::kHeld;
+  return checksum->bad_sector ? Copy::kSalvaged : Copy::kHeld;
 }
 
 }  // namespace leash::retention

@@ -45,19 +45,16 @@ class Archiver {
 
   // More than the 48 hours at which alerts fire, so that they fire only if the archive is failing.
   static constexpr std::chrono::hours kRoomWanted{72};
-  // A bad sector may yet be read.
-  static constexpr std::chrono::days kSalvagedStays{1};
 
  private:
-  // One with a bad sector is salvaged. It stays for kSalvagedStays beyond its time.
+  // One with a bad sector is salvaged. It stays, since that sector may yet be read.
   enum class Copy : std::uint8_t { kSkipped, kSalvaged, kHeld };
 
   Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended);
   // Asks for all copies by size, and if a check is due, for a few by checksum.
   Result<> check(ArchiveLink& archive);
   // Skipped if the trouble is this segment's own. An error if it is the archive's.
-  Result<Copy> copy(ArchiveLink& archive, const io::FileInfo& segment, bool must_confirm,
-                    bool gives_up_sectors = false);
+  Result<Copy> copy(ArchiveLink& archive, const io::FileInfo& segment, bool must_confirm);
   // Brings the archive's copy of the open segment up to `bytes`. Only the archive's trouble fails
   // it.
   Result<> send_parts(ArchiveLink& archive, std::uint64_t bytes);

@@ -70,23 +70,12 @@ bool StampClock::follow_fall(Instant now, WallTime stamp, Duration ahead) {
     far_lead_ = std::max(far_lead_, fall_->far_lead);
     fall_.reset();
   }
-  const Duration gap = stamp - std::exchange(last_stamp_, stamp);
-  // A delay leaves the gaps between stamps as they were. A step back shortens one.
-  const Duration step = shortfall_of(gap);
-  const bool is_step = is_far_ahead() && step >= std::max(far_lead_ - kMaxLead, far_lead_ / 2);
-  if (gap >= 0us && !is_step) return false;
+  if (std::exchange(last_stamp_, stamp) <= stamp) return false;
   const bool ends_lead = is_far_ahead() && before - ahead >= far_lead_ - kMaxLead;
   if (ends_lead) fall_ = Fall{now, before, far_lead_};
   // A lead that was seen only once was a wild stamp.
   if (ends_lead || !is_far_ahead()) forget_great_leads();
   return ends_lead;
-}
-
-Duration StampClock::shortfall_of(Duration gap) {
-  auto sorted = gaps_;
-  std::ranges::sort(sorted);
-  *std::shift_left(gaps_.begin(), gaps_.end(), 1) = gap;
-  return sorted[sorted.size() / 4] - gap;
 }
 
 void StampClock::on_new_publisher() {

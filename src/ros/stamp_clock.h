@@ -1,7 +1,6 @@
 // Turns one topic's wall-clock stamps into times on the robot's clock, and never too late a time.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <optional>
 
@@ -48,8 +47,6 @@ class StampClock {
 
   // True if this stamp is the one that has ended a great lead.
   bool follow_fall(Instant now, WallTime stamp, Duration ahead);
-  // Notes a gap between two stamps. Gives how much shorter that is than most.
-  Duration shortfall_of(Duration gap);
   void forget_great_leads();
   [[nodiscard]] std::optional<Instant> earliest_meaning(WallTime stamp) const;
 
@@ -57,7 +54,6 @@ class StampClock {
   std::deque<Stretch> stretches_;  // Oldest first.
   Instant last_;
   WallTime last_stamp_;
-  std::array<Duration, 8> gaps_{};
   Duration last_ahead_{};
   Duration far_lead_{};
   std::optional<Fall> fall_;

@@ -46,7 +46,10 @@ const char* unless_empty(const auto& text) { return text.empty() ? nullptr : tex
 class Broker::Line {
  public:
   Line(const Settings& settings, Client client)
-      : settings_(settings.broker), prefix_(settings.topic_prefix()), client_(std::move(client)) {}
+      : settings_(settings.broker),
+        prefix_(settings.topic_prefix()),
+        keeps_session_(settings.max_order_age_s <= kRecentS),
+        client_(std::move(client)) {}
 
   void run() {
     io::begin_thread("leash-mqtt");
@@ -188,7 +191,7 @@ class Broker::Line {
     check(kStarted);
     std::string name = prefix_.substr(0, prefix_.size() - 1);
     std::ranges::replace(name, '/', '-');  // Mosquitto's patterns of access allow no slash.
-    session_.handle.reset(mosquitto_new(name.c_str(), false, this), mosquitto_destroy);
+    session_.handle.reset(mosquitto_new(name.c_str(), !keeps_session_, this), mosquitto_destroy);
     check(mosquitto_int_option(handle(), MOSQ_OPT_TCP_NODELAY, 1));
     check(mosquitto_int_option(handle(), MOSQ_OPT_PROTOCOL_VERSION, version));
     session_.has_mqtt_5 = version == MQTT_PROTOCOL_V5;
@@ -200,7 +203,9 @@ class Broker::Line {
     check(mosquitto_will_set(handle(), will.topic.c_str(), static_cast<int>(will.text.size()),
                              will.text.data(), will.qos, will.retained));
     mosquitto_property* lasts = nullptr;
-    if (session_.has_mqtt_5) {
+    if (session_.has_mqtt_5 && keeps_session_) {
+      // So that all which has waited comes before the answer to the subscription.
+      mosquitto_property_add_int16(&lasts, MQTT_PROP_RECEIVE_MAXIMUM, UINT16_MAX);
       mosquitto_property_add_int32(&lasts, MQTT_PROP_SESSION_EXPIRY_INTERVAL, kSessionLastsS);
     }
     const int dialled = mosquitto_connect_bind_v5(handle(), host.c_str(), settings_.port,
@@ -377,6 +382,8 @@ class Broker::Line {
 
   const BrokerSettings settings_;
   const std::string prefix_;
+  // A broker may hand over what has waited as if it were new, and only its date then tells.
+  const bool keeps_session_;
   std::mutex client_mutex_;
   std::optional<Client> client_;
   std::mutex outbox_mutex_;

@@ -119,16 +119,6 @@ TEST_F(StampClockTest, AGreatLeadOutlastsAnOldStampAndASmallStep) {
   }
 }
 
-TEST_F(StampClockTest, AStepOfLessThanAPeriodEndsAGreatLeadButADelayOfThatSizeDoesNot) {
-  for (const bool is_step : {true, false}) {
-    for (int i = 0; i < 20; ++i, clock.time += 100ms) stamps.convert(clock.wall() + 70ms);
-    if (!is_step) clock.time += 70ms;
-    for (int i = 0; i < 100; ++i, clock.time += 100ms) {
-      ASSERT_EQ(stamps.convert(clock.wall()).has_value(), is_step && i > 0) << i;
-    }
-  }
-}
-
 TEST(StampClock, NoStepsEverMakeAnImageLookYounger) {
   struct Image {
     Instant captured;
