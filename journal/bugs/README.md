@@ -171,6 +171,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A camera stayed refused after a small step of its clock](stepped-camera-clock-stays-refused.md) | open |
 | [A JPEG whose lowest quarter had frozen drove on](half-frozen-jpeg-drives.md) | fixed |
 | [A ROS image with hidden padding drove the robot](padded-image-drives-sheared.md) | fixed |
 | [A forward step of the wall clock made a frame look younger](forward-step-makes-frame-younger.md) | fixed |
@@ -278,6 +279,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A report charged almost nothing for robots that were down](dead-robots-cost-nothing.md) | replaced by [fault-costs.md](../fault-costs.md) |
 | [A report did not say what the run had left undone](fault-after-end-passes-unmade.md) | fixed |
 | [A sandbox at its computer's own name listened on loopback](own-host-name-listens-on-loopback.md) | fixed |
+| [A sandbox that was refused still wrote its configs](refused-sandbox-writes-configs.md) | fixed |
 | [A sandbox under `nohup` ended at logout](sandbox-dies-under-nohup.md) | fixed |
 | [A sandbox's config refused the manual's `[log]`](sandbox-config-refuses-manuals-tables.md) | fixed |
 | [An answer stated a curve that it had not used](capacity-states-curve-it-did-not-use.md) | fixed |
@@ -349,10 +351,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A segment with a bad sector was never deleted](bad-sector-is-never-deleted.md) | open |
 | [A board with another robot's key filed the first robot's last drive under the second](rekeyed-board-misfiles-log.md) | fixed |
 | [A boot that a restore cut short read as a power cut](restore-cuts-boot-short.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [A boot that was lost with its disk passed for no record](time-between-disks-is-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [A brake that did not reach rest had no cause](brief-brake-unnamed.md) | fixed |
+| [A call that died in silence put the archive 110 s behind](dead-call-delays-archive.md) | fixed |
 | [A clip could lack the very incident that it was kept for](clips-lose-the-incident.md) | fixed |
 | [A clip that an exit cut short was listed as whole](clip-cut-by-exit-listed-as-whole.md) | fixed |
 | [A clip's write that never returns blocks the robot's exit](stuck-clip-blocks-exit.md) | fixed |
@@ -405,6 +409,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a new disk, drives that were pruned from the archive passed for no record](pruned-disk-passes-for-no-record.md) | replaced by [log-verdicts.md](../log-verdicts.md) |
 | [An archive that died before listing a segment said that the robot was killed there](unlisted-segment-ends-log.md) | fixed |
 | [An archive's open copy was trusted further than it went](open-copy-trusted-too-far.md) | fixed |
+| [An empty `folder` passed `--check`](empty-folder-passes-check.md) | fixed |
 | [An exit tried the archive only once](exit-tries-archive-once.md) | fixed |
 | [An export dropped a robot that had only clips](export-drops-named-robot-in-silence.md) | fixed |
 | [An export of a whole archive stopped with no word](archive-export-ends-silently.md) | fixed |
@@ -459,6 +464,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`log at` blamed a stop on a fault that began just after it](later-fault-blamed.md) | fixed |
 | [`log at` blamed stops on what came later](eased-stop-wrong-cause.md) | fixed |
 | [`log at` blamed the answer for a gap in the camera, or a slow card](camera-gap-blamed-on-answer.md) | fixed |
+| [`log at` blamed the camera for frames that were too large](log-blames-camera-for-large-frames.md) | fixed |
 | [`log at` called a halt by the odometry check a local stop](base-fault-called-local-stop.md) | fixed |
 | [`log at` credited a command to the next task](at-credits-wrong-instruction.md) | fixed |
 | [`log at` named only the relay for a late camera](late-camera-blamed-on-relay.md) | fixed |
@@ -640,6 +646,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
 | [A pause among 256 restraints could never be lifted](pause-among-many-orders-never-lifts.md) | fixed |
 | [A pause read `FINISHED` before it was saved, so a crash lifted it](finished-pause-is-lost-in-crash.md) | fixed |
+| [A pause was lost while the robot was away from its broker](broker-drops-pause-at-qos-0.md) | partly fixed |
 | [A pick that was done just before `cancelOrder` read `FAILED`](finished-pick-reads-failed.md) | fixed |
 | [A plain command from another computer sometimes lifted nothing](remote-command-passed-over.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A position that was found again traversed a node, and the pick ran 1.6 m from it](correction-picks-far-from-node.md) | fixed |
@@ -732,6 +739,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
+| [An old order with no retain flag was driven](unflagged-old-order-drives.md) | fixed |
 | [An old second copy hid the later pin](second-copy-hides-saved-pin.md) | fixed |
 | [An order from a wrong clock was ignored, however long it was repeated](clock-ahead-first-order-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An order or lift that every relay refused looked in effect](refused-order-looks-in-effect.md) | fixed |
@@ -753,7 +761,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
 | [Noise hid a frozen position, and areas never looked for one](jitter-hides-frozen-position.md) | fixed |
+| [Noise of over 0.2 m hid a frozen position](great-noise-hides-frozen-position.md) | partly fixed |
 | [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
+| [On ROS, a released stop for a lost order came back at each restart](released-loss-returns-at-restart.md) | fixed |
 | [On ROS, a task's end was reported before it was saved](cancelled-told-before-it-is-saved.md) | fixed |
 | [On ROS, the robot's software could not end an order's task](ros-cannot-end-orders-task.md) | fixed |
 | [On a slow edge, a turning robot's sides went three times too fast](edge-limit-ignores-turns.md) | fixed |
@@ -762,6 +772,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
 | [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One old message let the next pass as new](second-old-message-ends-pause.md) | fixed |
+| [One reason to stand hid the others from a fleet manager and from status](fault-hides-pressed-stop.md) | fixed |
 | [One site's dead relay was given as another's](order-blames-other-sites-address.md) | fixed |
 | [One site's key answered for the region](site-keys-repeat-says-every-site.md) | fixed |
 | [One stop node's respawn stood in for another that had died](respawn-stands-in-for-dead-scanner.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
@@ -817,6 +828,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
+| [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | open |
 | [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
 | [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | fixed |
