@@ -14,7 +14,7 @@ constexpr Duration kProbeAfter = 1s;
 // A silent warm-up may wait for a model that is starting anew, or may have been lost. Only the
 // answer to a later call tells which, and ends that `attempt`.
 void overtake(const std::stop_token& stop, const Config& config, Echoes& echoes,
-              std::stop_source attempt) {
+              const std::stop_source& attempt) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
@@ -23,7 +23,8 @@ void overtake(const std::stop_token& stop, const Config& config, Echoes& echoes,
       !never.wait_until(lock, stop, last + config.timeout, [&] { return stop.stop_requested(); })) {
     last = std::chrono::steady_clock::now();
     const std::unique_ptr<Client> client = make_client(config, stop);
-    if (Caller(config, *client, echoes).warm_up(config.timeout)) attempt.request_stop();
+    if (Caller(config, *client, echoes).warm_up(config.timeout))
+      std::stop_source(attempt).request_stop();
   }
 }
 

@@ -18,9 +18,11 @@ robot = site.robot(setup="""
 import random
 noise, jumps = random.Random(1), []
 def camera(at):
-    robot.add_frame(at, jpeg, [jumps.pop() if jumps else noise.gauss(0, 0.15), noise.gauss(0, 0.15), yaw, v, w])
+    robot.add_frame(at, jpeg, [jumps.pop() if jumps else noise.gauss(0, 0.15),
+                               noise.gauss(0, 0.15), yaw, v, w])
 """)
-need(wait_for(lambda: robot.do("x > 0.4 and v == 0 and robot.halt() is not None"), 30), "never held")
+need(wait_for(lambda: robot.do("x > 0.4 and v == 0 and robot.halt() is not None"), 30),
+     "never held")
 sleep(2)
 held = robot.do("x")
 for jump in -1, -2, -4:
