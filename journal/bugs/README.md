@@ -829,6 +829,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
 | [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | open |
+| [Robots whose limits the model exceeds cost a small pool a tenth of its metres](unsuited-robots-cost-a-small-pool.md) | open |
 | [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
 | [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | fixed |
@@ -846,11 +847,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [Cards that always state 6 Mbit/s filled an empty cell](stuck-wifi-rate-fills-empty-cell.md) | open |
 | [A fleet stands for 7 to 14 s after a spell of heavy loss](loss-taken-for-a-jam.md) | fixed |
 | [A lone robot was called short of air](lone-robot-is-short-of-air.md) | fixed |
 | [A passing delay left a cell's limit low for seconds](passing-delay-keeps-cell-narrow.md) | fixed |
 | [A radio that could not send passed for well](mute-radio-passes-for-well.md) | fixed |
-| [Cards that always state 6 Mbit/s filled an empty cell](stuck-wifi-rate-fills-empty-cell.md) | fixed |
 | [Handshakes keep a swamped cell full](handshakes-swamp-a-cell.md) | fixed |
 | [Jitter on a line stopped a site, even beside its own servers](line-jitter-stops-site.md) | fixed |
 | [One long round trip kept a robot with a goal image standing](long-round-trip-stalls-goal.md) | fixed |

@@ -21,3 +21,6 @@ With the 15 s that stay, it arrived.
 **Test.** `test_a_pause_waits_at_the_broker_for_a_robot_that_is_cut_off`. `vda/broker-drops-pause-at-qos-0` shows what is left.
 
 **Cost.** A robot that was paused and let go while it was away comes back paused, with an error that asks for a new `stopPause`.
+
+Checked by a model that did not write it. The proof covers only a pause at QoS 0 that the broker drops. A full queue, or a raised `max_order_age_s`, loses one at QoS 1 too.
+A robot could stand after each reconnection, so driving on is a choice.

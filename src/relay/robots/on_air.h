@@ -6,8 +6,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/fading_mean.h"
-
 namespace leash::relay {
 
 struct RadioCell;
@@ -32,7 +30,6 @@ struct OnAir {
   // The least time from a message's stamp until its arrival, with the clocks' difference.
   double least_trip_s = INFINITY;
   double least_at_s = 0;
-  FadingMean<> bit_s;  // That its frames have taken, queues and all.
   std::optional<Asked> asked;
 
   void lift_ration() {

@@ -20,10 +20,6 @@ constexpr double kPacketsWithAFrame = 4;
 // frames that get no call take much of the rest.
 constexpr double kUsualCapacity = 0.55;
 constexpr double kUsualBitsEachS = 100e6;
-// A robot's rate is at least this share of what its last frames' times show.
-constexpr double kSureOfRate = 0.6;
-constexpr int kFramesInRate = 8;
-constexpr double kLeastTimedS = 0.001;
 // A frame may queue for this share of its stride, within these bounds. With no rate known, its own
 // time in the air counts as queueing.
 constexpr double kBearableShare = 0.045;
@@ -85,14 +81,6 @@ double bytes_with_parity(const RobotLink& robot) {
   return robot.frame_bytes() + static_cast<double>(parity * wire::kMaxDatagramBytes);
 }
 
-// Some cards always state their lowest rate, which their frames then refute.
-double bits_each_s(const RobotLink& robot) {
-  const double stated = 1e3 * robot.profile().radio().kbit_s();
-  if (stated == 0) return kUsualBitsEachS;
-  const double bit_s = robot.air.bit_s.get();
-  return bit_s > 0 ? std::max(stated, std::min(kUsualBitsEachS, kSureOfRate / bit_s)) : stated;
-}
-
 double seconds_at(Instant now) { return to_seconds(now.time_since_epoch()); }
 
 // How much longer than the quickest a message took that was sent at that time.
@@ -132,7 +120,8 @@ double sparest_calls(const RobotLink& robot) {
 }
 
 double weight_on_air(const RobotLink& robot) {
-  const double slower = std::clamp(kUsualBitsEachS / bits_each_s(robot), 1.0, kMostSlower);
+  const double rate = 1e3 * robot.profile().radio().kbit_s();
+  const double slower = rate > 0 ? std::clamp(kUsualBitsEachS / rate, 1.0, kMostSlower) : 1;
   const double starved =
       (robot.air.cell->lack.share.get() - kStarvedFrom) / (kStarvedAt - kStarvedFrom);
   return robot.weight() * std::pow(slower, kSlowerEarns * std::clamp(starved, 0.0, 1.0));
@@ -215,7 +204,8 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
     }
     air.cell = cell;
   }
-  air.frame_s = kAirOverhead * 8 * bytes_with_parity(robot) / bits_each_s(robot) +
+  const double rate = radio.kbit_s() > 0 ? 1e3 * radio.kbit_s() : kUsualBitsEachS;
+  air.frame_s = kAirOverhead * 8 * bytes_with_parity(robot) / rate +
                 (named ? kPacketsWithAFrame * kSmallPacketS : 0);
 }
 
@@ -231,8 +221,6 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   cell.on_carried(air.frame_s);
   if (read_late) return;
   cell.on_timed(air.frame_s, delay_s);
-  air.bit_s.add(std::max(delay_s, kLeastTimedS) / (8 * robot.frame_bytes()),
-                air.bit_s.get() > 0 ? kFramesInRate : 1);
   if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
   const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
   cell.on_delay(delay_s - kRealAir * air.frame_s,
