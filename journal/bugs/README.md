@@ -85,6 +85,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The example firmware never loaded its timer's prescaler](example-firmware-clock-runs-fast.md) | fixed |
 | [The keeper misread small faults of clocks, resets and compilers](keeper-clocks-and-resets.md) | fixed |
 | [Two freezes of 25 ms in writes made a local stop take over 300 ms](two-short-freezes-draw-stop-out.md) | fixed |
+| [Two real tests failed after a stall of the host](pretend-wheels-never-brake.md) | fixed |
 | [Two short stalls cost a tick if a base that obeys deadlines also stated a timeout](stated-timeout-lets-two-stalls-cost-a-tick.md) | fixed |
 | [Two short stalls in one ramp cost a tick](stalls-in-a-ramp-add-up.md) | fixed |
 | [`base_timeout_ms = 0` was taken for a base that is sent no deadlines](zero-timeout-without-deadlines.md) | fixed |

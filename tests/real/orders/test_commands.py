@@ -113,7 +113,7 @@ def test_a_rollout_and_its_way_back_are_one_command_each(site):
 RUNAWAY = """
 extra = 0.0
 def odometry():
-    robot.add_odometry(leash.now(), v + extra, w)
+    robot.add_odometry(leash.now(), v * unbraked() + extra, w * unbraked())
 """
 
 

@@ -38,8 +38,13 @@ def camera(captured):
     robot.add_frame(captured, jpeg, [x, y, yaw, v, w, number])
 
 
+def unbraked():
+    """The share of its last command that the base keeps, since it brakes from the deadline."""
+    return max(0.0, min(1.0, 1 - (leash.now() - valid_until) / 0.25))
+
+
 def odometry():
-    left = max(0.0, min(1.0, 1 - (leash.now() - valid_until) / 0.25))
+    left = unbraked()
     robot.add_odometry(leash.now(), v * left, w * left)
 
 

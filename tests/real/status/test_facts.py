@@ -134,7 +134,8 @@ def test_timelines_that_wait_for_a_relay_hold_up_no_other_page(site):
 def test_metres_are_those_of_odometry(site):
     site.server(quick_model().url, slots=2)
     robot = site.robot(
-        setup="def odometry(): robot.add_odometry(leash.now(), 0.65 * v, 0.65 * w)").drives(2)
+        setup="def odometry(): robot.add_odometry("
+              "leash.now(), 0.65 * v * unbraked(), 0.65 * w * unbraked())").drives(2)
     robot.do("robot.set_task('')")
     said = comes_to(site, lambda said: said["robots"]["parked"]
                     and said["all_robots"][0]["metres_per_s"] == 0)
