@@ -138,7 +138,8 @@ void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat
   const auto others = log::members_of(pilot_.own_hindrances(now) & ~log::as_set(why));
   if (why != telemetry_.hindrance() || !std::ranges::equal(others, telemetry_.other_hindrances())) {
     telemetry_.set_hindrance(why);
-    telemetry_.mutable_other_hindrances()->Assign(others.begin(), others.end());
+    telemetry_.clear_other_hindrances();
+    telemetry_.mutable_other_hindrances()->Add(others.begin(), others.end());
     next_telemetry_ = now;
   }
   if (!std::exchange(told_trouble_, tally.timesheet.troubled()) && told_trouble_)
