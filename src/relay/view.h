@@ -158,9 +158,9 @@ struct View {
   Histogram plan_age;                           // From a capture until its plan leaves.
   bool short_of_slots = false;                  // Robots take turns.
   Instant half_were_slow = Instant::min();      // As in Health.
-  std::map<std::string, double>
-      replica_slots_wanted;                    // Of the next: those that no fixed server suits.
-  std::map<std::string, double> slots_wanted;  // By model version. Empty: any.
+  std::map<std::string, double> slots_wanted;   // By model version. Empty: any.
+  // Of those, the ones for robots that no fixed server suits.
+  std::map<std::string, double> replica_slots_wanted;
   OrdersView orders;
   std::vector<ShadowServerView> shadow_servers;  // They are not in `servers`.
   std::map<std::pair<std::string, std::string>, ShadowView>

@@ -199,8 +199,8 @@ class KserveClient final : public Client {
   Route route_;
   std::optional<Socket> socket_;
   std::optional<bool> is_ensemble_;
-  int refusals_ =
-      0;  // Of the metadata. The more there were, the likelier it is that none is served.
+  // Of the metadata. The more there were, the likelier it is that none is served.
+  int refusals_ = 0;
   int unasked_ = 0;  // So many more replies pass before it is asked for again.
 };
 

@@ -196,8 +196,8 @@ Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turni
   const double turn = std::arg(second * std::conj(first));
   const double aside_m = std::abs(turn) * std::min(std::abs(first), std::abs(second));
   // A short path says little of its noise, so that excuses only one which also ends straight ahead.
-  const bool may_be_noise = waypoints.size() >= kLeastToSmooth ||
-                            std::abs(waypoints.back().imag()) < roughness_m(waypoints);
+  const bool may_be_noise =
+      waypoints.size() >= kLeastToSmooth || std::abs(waypoints.back().imag()) < rough_m;
   if (aside_m < std::max(kStillM / 2, may_be_noise ? noise_of(waypoints, rough_m) : 0) ||
       first.real() < 0 || stops_within(waypoints, apart_s, rough_m, turning.min_radius_m)) {
     return {};

@@ -521,9 +521,7 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
 
 log::Reasons Pilot::own_hindrances(Instant now) const {
   log::Reasons all = stops();
-  for (const log::Hindrance::Reason reason : find_hindrances(now)) {
-    if (reason != log::Hindrance::NONE) all |= log::as_set(reason);
-  }
+  for (const log::Hindrance::Reason reason : find_hindrances(now)) all |= log::as_set(reason);
   return all;
 }
 
