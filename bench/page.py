@@ -22,7 +22,7 @@ RIDE = {"metres_per_server_s": "m per server-second", "wait_max_s": "wait, s",
         "jolts_per_m": "jolts a metre", "stops_per_100m": "stops in 100 m"}
 LABELS = {"stamped": "`stamped`, with a 50 ms timeout", "eased": "an eased stop of 0.15 m",
           "patient": "`max_wait_s = 30`", "unnamed": "a model that names no load"}
-RELEASES = {"0.4.0": "0.4.0", "0.1.0": "0.1.0"}
+RELEASES = {"b9fe3438": "b9fe3438"}
 PEERS = {"haproxy": "HAProxy", "turns": "HAProxy with a rota", "asked": "HAProxy with asked turns"}
 
 
@@ -125,7 +125,7 @@ def sites(runs: list[Run]) -> Iterator[Row]:
 
 
 def failover(runs: list[Run]) -> Iterator[Row]:
-    for variant, label in (("", "simulated"), ("leash", "real"), ("0.4.0", "0.4.0, real")):
+    for variant, label in (("", "simulated"), ("leash", "real")):
         if seeds := having(runs, variant=variant):
             yield {"": label, "gap at p99, ms": span(column(seeds, "p99")),
                    "longest gap": span(column(seeds, "max")),
@@ -163,15 +163,6 @@ def losses(runs: list[Run]) -> Iterator[Row]:
                        "its wait, s": rough(wait), "Leash's wait, s": rough(our_wait)}
 
 
-def relay(runs: list[Run]) -> Iterator[Row]:
-    titles = {"cpu": "% of a core", "p99": "time in the relay at p99, ms",
-              "driving": "robots on a plan", "mb": "memory, MB"}
-    for case, variant in dict.fromkeys((run["case"], run["variant"]) for run in runs):
-        yield {"options": f"`{case}`", "": RELEASES.get(variant, "**Leash**")} | {
-            title: span(column(having(runs, case=case, variant=variant), key))
-            for key, title in titles.items()}
-
-
 def markdown(rows: list[Row]) -> str:
     lines = [list(rows[0]), ["---"] * len(rows[0]), *(list(row.values()) for row in rows)]
     return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
@@ -181,25 +172,24 @@ def tables(runs: list[Run]) -> dict[str, str]:
     """Those that have runs."""
     made = {suite: make(some) for suite, make in (
         ("bases", bases), ("pools", pools), ("radios", radios), ("far", far), ("faults", faults),
-        ("region", whole_region), ("sites", sites), ("relay", relay))
+        ("region", whole_region), ("sites", sites))
         if (some := having(runs, suite=suite))}
     made |= {"failover": failover(having(runs, suite="failover")
-                                  + having(runs, suite="0.4.0", case="failover")),
+                                  + having(runs, suite="peers", case="failover")),
              "losses": losses(runs),
              "peers": contest(PEERS, having(runs, suite="peers")),
-             "last_release": contest(RELEASES, having(runs, suite="0.4.0")),
-             "first_release": contest(RELEASES, having(runs, suite="0.1.0"))}
+             "release": contest(RELEASES, having(runs, suite="b9fe3438"))}
     return {name: markdown(rows) for name, each in made.items() if (rows := list(each))}
 
 
 def verdict(runs: list[Run]) -> str:
-    audited = [run for run in runs if "broken_promises" in run]
     broken = [f"{run['variant']} on `{run['case']}` ({run['suite']}, seed {run['seed']})"
-              for run in audited if run["broken_promises"]]
+              for run in runs if run["broken_promises"]]
     outcome = f"these broke a promise: {'; '.join(broken)}" if broken else "none broke a promise"
-    return f"Of {len(audited)} audited runs, {outcome}."
+    return f"Of {len(runs)} audited runs, {outcome}."
 
 
 def whole(runs: list[Run]) -> str:
     template = Template(Path(__file__).with_name("performance.template").read_text())
-    return template.substitute(tables(runs), verdict=verdict(runs))
+    return template.substitute(tables(runs), verdict=verdict(
+        [run for run in runs if run["suite"] != "starved"]))

@@ -3,7 +3,7 @@
 
     bench/performance.py simulate --jobs 12             # about four hours of one core
     bench/performance.py real                           # the peers; as root, on 16 idle cores
-    bench/performance.py real --release 0.4.0=old/build/leash --seconds 30
+    bench/performance.py real --release b9fe3438=old/build/leash --seconds 30
     bench/performance.py page
 
 Runs that the table already has are not repeated, so delete its rows to measure a new commit. To

@@ -3,9 +3,9 @@
 
     bench/upgrade.py OLD_BUILD build --seed 1 --roles robot,relay,server,archive --back
 
-Each build folder needs the targets `leash` and `leash_shared`. There are more relays than a server
-links to, so that nodes which choose relays differently can miss each other. Configs change only as
-the changelog's checklist says.
+OLD_BUILD is one of 0.4.0. Each build folder needs the targets `leash` and `leash_shared`. There are
+more relays than a server links to, so that nodes which choose relays differently can miss each
+other. Configs change only as the changelog's checklist says.
 
 The exit status is 1 if a node ended by itself, a robot stood for 2 s without being restarted, the
 site did not end up well and on one relay, or a log lost a record or broke a promise.

@@ -39,6 +39,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Building on the computers that robots have](robots-computers.md) | current |
 | [Passing errors on](passing-errors-on.md) | current |
 | [What `./dev test` costs](test-cost.md) | current |
+| [When the sanitizers' long runs start](long-runs-order.md) | current |
 
 ## Cameras
 

@@ -25,7 +25,7 @@ The rejected options were reasoned about, or are the old code. None was built an
 
 ## Checks
 
-spec/orders.pml is checked in full, and each of its eleven rules is needed. Its members are fixed, so joining and retiring have only the tests in
+spec/orders.pml is checked in full, and each of its twelve rules is needed. Its members are fixed, so joining and retiring have only the tests in
 tests/relay/quorum_test.cpp. The model found one limit. A starting relay hears an empty B. Then C gives B the last copy, loses its own disk, restarts, and is heard,
 all within the 2 s that B's echo lasts. So the promise asks for a disk that has had the order for 2 s.
 

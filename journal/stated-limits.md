@@ -21,6 +21,11 @@ Each row has two histories that give Leash the same input. The second requires w
 | Whoever can write a log's folder can forge it. | The robot wrote those bytes. A signing key would be on the same disk. | Folders are closed to other users, and the archive has its own copy. |
 | A stolen key acts as its node. | The node itself restarted, or moved to another address. | Status names a doubled key, and `revoke` ends it. |
 | A log folder that Leash did not make stays open to others. | The owner opened it on purpose, for another program. [Closing such folders was tried](bugs/logs-readable-by-all.md), and broke those programs. | Leash closes its own files. |
+| A robot drives through a ROS hold whose publisher never reaches the bridge. | There is no such publisher. No packet of it arrives in either history. | A stop node's silence stops the robot. |
+| A restraint is lost in a power cut just after it was set, or on a disk that refuses it. | It was never set. The brake may not wait for a disk, so the disk can be the same in both. | It saves at once. To hold every robot after a power cut would close the gap, but each would then need a person. [More](restraints.md) |
+| A dead disk loses what the archive lacks. | Nothing more happened. A robot must brake, and log that, with no radio. | It [sends the open segment](archive-open-segment.md). That some is lost is forced, and the minute is a choice against the radio's load. |
+
+Two more follow from finite room: an outage of the disk, or a run of incidents, can outlast any memory or card. The 256 records and `clips_mb` are choices.
 
 ## What status cannot see
 
@@ -55,3 +60,9 @@ No physical robot, keeper, CAN device, Wi-Fi card or commercial fleet manager wa
 Checked by a model that did not write it. It corrected four reasons, which stand above as it gave them. It also refuted two proofs that status cannot
 see a full radio cell. Robots that share a cell get quicker when others in it are slowed, and the kernel's `SO_TIMESTAMP` would tell a relay's own queue from the air.
 Neither was tried, so that bug stays open.
+
+The last three rows of the first table, and the sentence on finite room, came later. A model that did not write them checked them by reading.
+
+It refuted a fourth: that Leash cannot know of a wrong `cmd_vel_timeout_ms`, or of a node that restamps commands. Such a base runs like a sound one only because the
+bridge never asks. The timeout is a ROS parameter of the controller, and the bench test tells the bases apart by odometry, which the bridge has too. Only a change
+after the last look cannot be seen. The bridge [now asks](bugs/wrong-stamp-timeout-goes-unseen.md). A probe was not tried, so a remapped topic and a node that restamps stay open.

@@ -10,8 +10,8 @@
  *
  * An echo that a relay counts may end at any step. The relay that gave it knows when it is over.
  * The members are fixed: tests/relay/quorum_test.cpp has those that join and are retired. But relays
- * 0 and 1 may be restored from before relay 2 joined. A server that lists all three reaches each of
- * them at once.
+ * 0 and 1 may be restored from before relay 2 joined, and learn its name at any later step. A relay
+ * steers only by a server that lists all three, and that list may come at any step too.
  *
  * tools/checks/spin verifies this, and that each switch below breaks an assertion.
  *   WITNESS         a robot does drive under a confirmed limit, after a disk was lost
@@ -24,6 +24,7 @@
  *   NO_SURE_PEER    a peer that was once sure vouches for a relay that has restarted
  *   NO_UNBROKEN     a relay that was once sure becomes so again beside one that has restarted
  *   NO_LISTS        a relay steers by a server that lists a relay which it has forgotten
+ *   NO_ROLL         a relay that has learnt only the name of that relay steers
  *   NO_WITHHOLDING  a relay leaves a hold to the robot
  *   NO_RECEIPT      a relay plans for a robot that has not confirmed its orders
  */
@@ -36,6 +37,7 @@
 #define COUNTS(r, p) (echoes[r] & (1 << (p)))
 
 bool sure[RELAYS], was_sure[RELAYS], forgot[RELAYS];
+bool short_roll[RELAYS];  /* Its certainty does not rest on relay 2. */
 byte book[RELAYS], disk[RELAYS], echoes[RELAYS];
 
 /* No node can see these. */
@@ -45,15 +47,17 @@ byte confirmed;  /* To the operator. */
 bool lost;       /* Relay 0 has lost its disk. */
 #endif
 
+#if defined(NO_LISTS)
+#define MISSES_ONE(r) false
+#elif defined(NO_ROLL)
+#define MISSES_ONE(r) forgot[r]
+#else
+#define MISSES_ONE(r) (forgot[r] || short_roll[r])
+#endif
 #ifdef NO_CATCH_UP
 #define STEERS(r) (sure[r] || book[r] == EMPTY)
 #else
-#define STEERS(r) sure[r]
-#endif
-#ifdef NO_LISTS
-#define MISSES_ONE(r) false
-#else
-#define MISSES_ONE(r) forgot[r]
+#define STEERS(r) (sure[r] && !MISSES_ONE(r))
 #endif
 #if defined(NO_SURE_PEER)
 #define UNBROKEN(r, p) was_sure[p]
@@ -76,7 +80,8 @@ inline count_echo(r, p) {
   take(book[r], book[p]);
   forgot[r] = forgot[r] && forgot[p];
   echoes[r] = echoes[r] | (1 << p);
-  sure[r] = !MISSES_ONE(r) && (sure[r] || sure[p] || echoes[r] == PEERS(r) || UNBROKEN(r, p));
+  short_roll[r] = short_roll[r] && p != 2 && (short_roll[p] || !sure[p]);
+  sure[r] = sure[r] || sure[p] || echoes[r] == PEERS(r) || UNBROKEN(r, p);
   was_sure[r] = was_sure[r] || sure[r]
 }
 
@@ -88,7 +93,8 @@ inline end_echo(r, p) {
 }
 
 inline restart(r) {
-  book[r] = disk[r]; sure[r] = false; was_sure[r] = false; echoes[r] = 0
+  book[r] = disk[r]; sure[r] = false; was_sure[r] = false; echoes[r] = 0;
+  short_roll[r] = r != 2
 }
 
 #ifdef NO_WITHHOLDING
@@ -161,6 +167,8 @@ end:
   EACH_STEP_OF(2, 0, 1)
   :: d_step { restart(0); forgot[0] = true }
   :: d_step { restart(1); forgot[1] = true }
+  :: d_step { forgot[0] = false }
+  :: d_step { forgot[1] = false }
 #ifdef NO_SEAL
   :: d_step { take(book[0], LIFTED) }
 #endif

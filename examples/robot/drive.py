@@ -15,13 +15,14 @@ wheels = Wheels()
 base = leash.descriptor_base(wheels.port, obeys_deadlines=True)
 
 with leash.Robot(config, base) as robot:  # On leaving, it brakes to rest and signs off.
-    robot.set_task(f"drive to x={goal[0]} y={goal[1]}")
+    task = robot.set_task(f"drive to x={goal[0]} y={goal[1]}")
     while True:
         captured = leash.now()
         x, y, yaw, v, w = wheels.odometry()
         robot.add_frame(captured, take_picture(), [x, y, yaw, v, w])
         robot.add_odometry(captured, v, w)
         if math.dist((x, y), goal) < 0.5:
+            robot.finish_task(task)
             break
         time.sleep(1 / 15 - leash.now() % (1 / 15))
 print("arrived")

@@ -33,7 +33,8 @@ int main(int argc, char** argv) try {
 
   Wheels wheels;
   leash::Robot robot(argv[1], wheels);  // Its destructor brakes to rest.
-  robot.set_instruction("drive to x=" + std::to_string(goal_x) + " y=" + std::to_string(goal_y));
+  const leash::TaskId task =
+      robot.set_task({"drive to x=" + std::to_string(goal_x) + " y=" + std::to_string(goal_y)});
 
   auto shutter = std::chrono::steady_clock::now();
   for (int frame = 0; interrupted == 0; ++frame) {
@@ -46,6 +47,7 @@ int main(int argc, char** argv) try {
     const double to_go = std::hypot(goal_x - state[0], goal_y - state[1]);
     if (frame % 15 == 0) std::printf("%.2f m to go, at %.2f m/s\n", to_go, state[3]);
     if (to_go < 0.5) {
+      robot.finish_task(task);
       std::printf("arrived\n");
       return 0;
     }

@@ -48,14 +48,15 @@ class MotorBase {
   virtual ~MotorBase() = default;
 
   // True only if the wheels are known to stand still now. After a start or a freeze, no command
-  // comes until they do.
+  // comes until they do, but for a zero behind a late one.
   virtual bool at_rest() noexcept = 0;
   // At most once a tick. The command must have left for the controller when this returns,
   // unless left_at() says when it did.
   virtual void send(const MotorCommand& command) noexcept = 0;
   // For a base whose send() can fail, or only hands the command on: when the last one left, or a
   // time past its `accept_by` if it has not. The robot then logs a missed tick and ends the
-  // plan. It brakes a base that still drives under its timeout, unless that is at_rest().
+  // plan. It brakes a base that still drives under its timeout, unless that is at_rest(). Give
+  // the true time however late it was: a zero follows once the wheels should have stopped.
   virtual std::optional<RobotClock::time_point> left_at() noexcept { return std::nullopt; }
   // True lets send() be called once more between two ticks, with a renewal. That gains 3 to 8% in
   // metres (journal/blend-and-renewal.md). It is off by default since the tick's own command may

@@ -7,7 +7,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
-| [A program's own base got no zero behind a lost command](own-base-gets-no-zero-behind-lost-command.md) | open |
+| [An overstated `base_timeout_ms` lets a short freeze jerk the wheels](overstated-timeout-jerks-wheels.md) | open, and no fix is possible |
 | [Coarse odometry that loses readings latches a false fault](lost-readings-latch-false-fault.md) | open |
 | [A Python worker with a live thread lost its queue before the brake](worker-thread-loses-queue-before-brake.md) | fixed |
 | [A `send()` that always took 25 ms never halted the robot](slow-send-never-halts.md) | fixed |
@@ -39,6 +39,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A plan whose first command was never sent drew a stop out past 300 ms](void-start-draws-stop-out.md) | fixed |
 | [A pressed local stop hid a keeper's fault](local-stop-hides-keepers-fault.md) | fixed |
 | [A program that asked for odometry on the base's port made its robot crawl](own-queries-on-port-end-plans.md) | fixed |
+| [A program's own base got no zero behind a lost command](own-base-gets-no-zero-behind-lost-command.md) | fixed |
 | [A renewal sped up a keeper's wheels that had to go on braking](keeper-speeds-up-above-speed-limit.md) | fixed |
 | [A robot whose address changed never heard its UDP keeper again](udp-keeper-lost-with-own-address.md) | fixed |
 | [A send() that called the robot lost the whole brake at close()](send-that-calls-robot-loses-brake.md) | replaced by [keeper.md](../keeper.md) |
@@ -50,6 +51,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A stall made a stamped base's wheels dip and jump back, and the audit passed that](stamped-base-dips-and-jumps.md) | fixed |
 | [A stopped robot set off when its base's driver woke](queued-command-moves-stopped-robot.md) | fixed |
 | [A timeout of 0 passed for a base that obeys deadlines](zero-timeout-passes-for-deadlines.md) | fixed |
+| [A wrong `cmd_vel_timeout_ms` let a plan drive past its expiry](wrong-stamp-timeout-goes-unseen.md) | partly fixed |
 | [After a lost command of a brake, an uneven link crowded later steps](lost-brake-crowds-steps.md) | fixed |
 | [After a replug, a forked child kept the keeper's port](replugged-keeper-stays-locked-by-child.md) | fixed |
 | [After an outage on UDP, wheels that had stopped were told 1 m/s in one step](lost-datagrams-jerk-the-wheels.md) | fixed for long outages, and open for short ones |
@@ -89,7 +91,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Two short stalls cost a tick if a base that obeys deadlines also stated a timeout](stated-timeout-lets-two-stalls-cost-a-tick.md) | fixed |
 | [Two short stalls in one ramp cost a tick](stalls-in-a-ramp-add-up.md) | fixed |
 | [`base_timeout_ms = 0` was taken for a base that is sent no deadlines](zero-timeout-without-deadlines.md) | fixed |
-| [fork() costs a C++ robot its ticks](cpp-fork-skips-ticks.md) | fixed |
+| [fork() costs a C++ robot its ticks](cpp-fork-skips-ticks.md) | fixed for the library's bases, and an assumption for a program's own |
 
 ## Batches
 
@@ -226,6 +228,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A restored lone relay kept a revoked operator's hold](restored-lone-relay-takes-revoked-keys.md) | open |
 | [A restored master issued a key that its node refused](restored-master-issues-refused-key.md) | open |
+| [A returning site takes a revocation that was meant for the other site alone](returner-takes-one-sites-revocation.md) | open |
+| [A returning site takes a revoked key whose name became another site's own](own-key-hides-revocation.md) | open |
 | [A cut keyring of 0.1.0 readmitted a revoked node, on a relay with no notes](cut-keyring-without-notes.md) | fixed |
 | [A failed `issue` counted as a new key](failed-issue-counts-as-new-key.md) | fixed |
 | [A handshake under way survived `retire`](retire-misses-dial-under-way.md) | fixed |
@@ -241,8 +245,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
 | [A restored relay took an order from a revoked operator](restored-relay-obeys-revoked-operator.md) | fixed |
 | [A second administrator was not told why `revoke` failed](keyrings-group-cannot-revoke.md) | fixed |
+| [A site that returned took a key that was revoked while it was away](returning-site-takes-revoked-key.md) | partly fixed |
+| [A site that was renamed as it returned held no robot](renamed-returning-site-is-not-held.md) | fixed |
 | [A wildcard or a common name passed for the broker's address](wildcard-certificate-passes-for-address.md) | fixed |
 | [After the master was restored whole, `retire` locked out a newer node](whole-restore-locks-out-newer-node.md) | fixed |
+| [An old note overrode a newer master's list of sites](old-note-overrides-newer-master.md) | fixed |
 | [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
 | [Doubled packets make a relay say that a sound key is wrong](doubled-handshake-blames-key.md) | fixed |
 | [Issuing a key overwrote another site's key of the same name](issue-overwrites-other-sites-key.md) | fixed |
@@ -269,7 +276,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
-| [`leash run` calls P3 broken for a stop that was in time](run-calls-timely-timeout-broken.md) | open |
+| [The outside check calls two late zeros in a row a breach of P5](outside-check-blames-two-late-zeros.md) | open |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
 | [A column that numbered the calls gave batch sizes](capacity-takes-counter-for-batch-size.md) | fixed |
 | [A fault that delayed a lift cost nothing in the report](delayed-lift-is-charged-to-nobody.md) | fixed |
@@ -305,6 +312,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [The lab's radios and places misjudged some runs](radios-and-places.md) | fixed |
 | [The network's latency sized the pool](capacity-takes-network-column-for-model.md) | fixed |
 | [The outside check gave an eased stop too much time to spare](outside-check-overrates-an-eases-slack.md) | fixed |
+| [The outside check reported two false breaches](outside-check-reports-two-false-breaches.md) | fixed |
 | [The report misled about robots that share a process](crowds-mislead-the-report.md) | fixed |
 | [The search called some recoveries slow that were not](search-misjudged-recovery.md) | fixed |
 | [The search said that a hold was ignored, after it had been lifted](search-misses-a-lift-within-a-tick.md) | fixed |
@@ -315,6 +323,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [`leash capacity` named one round trip, and answered for another](capacity-ignores-round-trip.md) | fixed |
 | [`leash capacity` read 1.250 ms as 1.25 ms](capacity-thousands-mark.md) | fixed |
 | [`leash capacity` read 17% low for pinned groups](capacity-low-for-pins.md) | fixed |
+| [`leash run` called P3 broken for a stop that was in time](run-calls-timely-timeout-broken.md) | fixed |
 
 ## Library
 
@@ -343,6 +352,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Leash's own threads outranked its tick](own-threads-outrank-the-tick.md) | fixed |
 | [Python's `reload_key()` made another thread's stop wait for the disk](reload-key-holds-up-python-stop.md) | fixed |
 | [Python's exit ended a motor driver in a daemon process before the brake](exit-kills-driver-before-brake.md) | fixed |
+| [The example robots left their task unfinished](example-robots-leave-their-task-open.md) | fixed |
 | [With standard error closed, the console wrote to the motors](closed-stderr-writes-to-motors.md) | fixed |
 | [Without real-time priority, a busy host missed ticks](known-9-no-priority.md) | fixed |
 | [`leash robot --check` would not show a library robot's config](check-refuses-library-robots-config.md) | fixed |
@@ -399,6 +409,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A robot with short boots never noticed damage in its archive](restarts-never-check-the-archive.md) | fixed |
 | [A robot's copy and its archive exported as two robots](copy-and-archive-make-two-robots.md) | fixed |
 | [A running robot did not resend what its archive had lost](archive-loss-not-resent.md) | fixed |
+| [A saved budget for clips was taken as it stood](saved-clip-budget-is-not-bounded.md) | fixed |
 | [A second incident pushed out the first](stop-after-mark-pushes-out-the-mark.md) | fixed |
 | [A shorter second copy hid records](shorter-copy-hides-records.md) | fixed |
 | [A spare board put an archive out of order](spare-board-false-damage.md) | fixed |
@@ -480,7 +491,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A run of odd answers ends the check of a steered robot's curve](run-of-odd-answers-frees-straying-robot.md) | open |
 | [A slow spell left a wide server with a slot or two](slow-spell-narrows-server.md) | open |
+| [A sound fallback cannot free a robot that has lost its path](sound-fallback-inherits-lost-path.md) | open |
+| [After a noisy wait, a steered robot stands on a path that leads beside it](noisy-wait-stops-turning-robot.md) | open |
+| [Noise stops a steered robot that swings onto a line](noisy-lane-change-stops-robot.md) | open |
+| [Noisy waypoints stop a steered robot on a path that it could follow](noise-stops-steered-robot.md) | open |
 | [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
 | [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
@@ -492,6 +508,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
 | [A queued task was told to continue the last task's plan](queued-task-gets-old-committed-plan.md) | fixed |
 | [A rate limit took the server out of the pool, and its retries kept it out](gateway-limit-drops-slots.md) | fixed |
+| [A restarted robot stood on a new task, for the last one's lost path](new-boot-inherits-lost-path.md) | fixed |
+| [A second version, or a dropped answer, freed a robot that had lost its path](second-version-frees-straying-robot.md) | fixed |
 | [A serial openpi model with two slots drove a quarter as far](handshake-hides-serial-model.md) | fixed |
 | [A server called its frozen model ready again](hung-model-rejoins.md) | fixed |
 | [A server that resumes from a pause serves frames that are long dead](paused-server-serves-dead-frames.md) | fixed |
@@ -502,6 +520,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A steered base drove paths that no model had drawn](steered-base-leaves-its-path.md) | fixed |
 | [A steered robot drove a slow, noisy path at nearly three times its pace](noisy-waypoints-outrun-their-path.md) | fixed |
 | [A steered robot drove off a waypoint path that was too tight for it](steered-robot-takes-too-tight-waypoints.md) | fixed |
+| [A steered robot left a noisy curve at 0.15 m/s](slower-noisy-curve-is-left.md) | fixed |
+| [A steered robot left a slow, noisy curve](slow-noisy-curve-is-left.md) | fixed |
+| [A steered robot stood for good as it swung onto a straight line](clean-lane-change-stops-robot.md) | fixed |
 | [A steered robot widened any turn that its relay passed on](steered-robot-widens-old-relays-turns.md) | fixed |
 | [A trial that killed the model was repeated for ever](trial-crash-loop.md) | fixed |
 | [A very quick model's short path turns its robot slowly](quick-model-turns-slowly.md) | fixed |
@@ -511,6 +532,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After 64 model versions, a relay wiped the counts of those that served](many-versions-wipe-outcomes.md) | fixed |
 | [After a failed reload, the new function answered under the old version](failed-reload-keeps-new-function.md) | fixed |
 | [After a reload under the same version, two middle rows could trade plans for a minute](middle-rows-traded.md) | fixed |
+| [After one hang, a server flooded its model with warm-ups](warm-ups-pile-up-after-a-hang.md) | fixed |
 | [An uncalled server kept a false version for ever](hot-reload-version-stale.md) | fixed |
 | [An unreadable KServe version drove, and was logged as JSON](kserve-version-misread.md) | fixed |
 | [Another KServe model's reply was logged under the URL's name](other-models-reply-logged-under-urls-name.md) | fixed |
@@ -527,6 +549,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One failed request hid an ensemble](one-failed-lookup-hides-ensemble.md) | fixed |
 | [One lost warm-up kept a mended model out of the pool](lost-warm-up-keeps-model-out.md) | fixed |
 | [One message too many gave each robot the previous request's answer](stray-message-shifts-answers.md) | fixed |
+| [One odd answer ended the check of a steered robot's curve](one-odd-answer-frees-straying-robot.md) | fixed |
 | [One passing error in a warm-up turned the echo off](echo-lost-after-warm-up-error.md) | fixed |
 | [One short pause of a model cost its server all slots but one](model-pause-shrinks-server.md) | fixed |
 | [Plans of two lengths failed their whole batch](served-rows-of-two-lengths-fail.md) | fixed |
@@ -580,11 +603,20 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [A freeze that had ended holds a robot that was killed](ended-freeze-holds-restarted-robot.md) | open |
 | [A lone relay behind a router waited for itself](keyrings-outer-address-fails-orders.md) | open |
+| [A removed site with no list of sites passes for its namesake](listless-site-passes-for-namesake.md) | open |
+| [A robot that was blocked beside a held area is held as it leaves](leaving-robot-is-held-for-good.md) | open |
+| [A robot with a very slow localiser is held as it turns back](slower-localisers-return-is-held.md) | open |
+| [A site stood when a DNS name had two addresses for each relay](two-addresses-for-each-relay-stand-site.md) | open |
+| [A site that gains a relay beside a dead one, with its pool off, stands](relay-added-beside-dead-one-stands.md) | open |
 | [A site that missed a hold got it only from a watcher with a key](cut-off-site-needs-a-watcher.md) | open |
+| [A site that never left its region can get a joining hold](needless-joining-holds.md) | open |
+| [An order exits with 5 though it reached a site that began anew](reached-namesake-fails-order.md) | open |
 | [Relays that were restored from before a third joined steered through its hold](restore-from-before-third-relay-steers.md) | open |
 | [The hold of an earlier release's key for one site reached every site](old-site-keys-hold-reaches-region.md) | open |
 | [The watcher carried a revoked key's hold once its owner had a new key](watcher-carries-replaced-keys-hold.md) | open |
+| [Two short slips end a VDA 5050 order](two-short-slips-fail-order.md) | open |
 | [A ROS base that was restarted at once still got full speed, now and then](restarted-base-gets-full-speed-again.md) | fixed |
 | [A ROS pin that a new config had ended came back](ended-pin-returns-over-config.md) | fixed |
 | [A ROS robot's waits were called a local stop](missing-stop-node-is-called-a-local-stop.md) | fixed |
@@ -641,11 +673,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A lost position was logged as the fleet manager's limit](lost-position-blames-fleet-manager.md) | fixed |
 | [A model order stranded a site that lacked the version](model-order-strands-a-site.md) | fixed |
 | [A model pin that was too long was refused only after it had been taken](refused-pin-unpins-at-restart.md) | fixed |
+| [A newcomer that took a removed site's name got no joining hold](newcomer-under-removed-name-is-not-held.md) | fixed |
 | [A node on the robot was taken for another computer's](own-node-taken-for-another-computers.md) | fixed |
 | [A node that alternated two releases undid a later stop](alternating-releases.md) | fixed |
 | [A node's actions took the robot any distance past the end of its base](actions-add-up-past-the-base.md) | fixed |
 | [A park was taken for a repeat, and a repeat for news](park-ignored-as-repeat.md) | fixed |
 | [A pause among 256 restraints could never be lifted](pause-among-many-orders-never-lifts.md) | fixed |
+| [A pause of the robot's program counted as driving](pause-counts-as-driving.md) | fixed |
 | [A pause read `FINISHED` before it was saved, so a crash lifted it](finished-pause-is-lost-in-crash.md) | fixed |
 | [A pause was lost while the robot was away from its broker](broker-drops-pause-at-qos-0.md) | partly fixed |
 | [A pick that was done just before `cancelOrder` read `FAILED`](finished-pick-reads-failed.md) | fixed |
@@ -674,6 +708,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A replacement with `"after": null` was refused, and the old task drove on](null-after-drives-on.md) | fixed |
 | [A restart ended the pin of `set_model`](pin-ends-with-process.md) | fixed |
 | [A restart freed a robot on a keeper from an area's hold](reckoned-pose-escapes-area.md) | fixed |
+| [A restart freed a robot that was held with a frozen position](restart-frees-stuck-robot.md) | partly fixed |
 | [A restart lifted a hold in C++ and Python](restart-lifts-library-hold.md) | fixed |
 | [A restart of the base's driver freed a ROS robot from an area's hold](odometry-reset-escapes-area.md) | fixed |
 | [A restarted base got a jump if odometry had a node of its own](restarted-base-with-separate-odometry.md) | fixed |
@@ -695,8 +730,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A short pause halted the robot for good, if its stop node relied on a lease](pause-strands-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A site that did not answer was said to lack an order](unreached-site-said-to-lack-order.md) | fixed |
 | [A site that missed a region's hold, or joined later, drove on, and status was well](cut-off-site-never-gets-hold.md) | fixed |
+| [A site that moved in under a resident's name got no joining hold](renamed-namesake-is-not-held.md) | fixed |
 | [A site that returned to a region held no robot](returning-site-joins-with-no-hold.md) | fixed |
 | [A site that went from two relays to one confirmed no more orders](last-relay-never-forgets-its-peer.md) | fixed |
+| [A site whose keyring began as a copy got no joining hold](split-site-is-not-held.md) | fixed |
+| [A site whose relays were of b9fe3438 joined a region with no hold](old-relay-ignores-joining-hold.md) | kept on purpose |
+| [A slip of one second failed a VDA 5050 order](short-slip-fails-order.md) | fixed |
+| [A slip's recovery counted twice, and a slow localiser made a robot save each second](slip-recovery-counts-twice.md) | fixed |
 | [A slow, leased stop node was taken for a repeater](slow-leased-stop-taken-for-repeater.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A source that was found again passed for a dead one's successor](rediscovery-waives-dead-source.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [A standing robot with silent odometry read as driving, with no error](standing-robot-reports-driving.md) | fixed |
@@ -713,6 +753,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A task that was put `first` did not count as an order](first-task-is-not-an-order.md) | fixed |
 | [A task that was queued after an old park ended a later one](task-after-own-park-ends-later-park.md) | fixed |
 | [A task that was sent again ended its own dispatcher's later park](resent-task-ends-own-later-park.md) | fixed |
+| [A test of ROS holds failed on a crowded machine](test-of-a-hold-loses-its-publisher.md) | fixed |
 | [A vehicle drove past the end of its base](vehicle-drives-past-its-base.md) | fixed |
 | [A word that changed during an outage lifted a later order](repeat-after-outage-lifts-later-order.md) | fixed |
 | [After 256 commands, a restart brought back the oldest latched instruction](old-instruction-back-after-256-commands.md) | fixed |
@@ -762,7 +803,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |
 | [Noise hid a frozen position, and areas never looked for one](jitter-hides-frozen-position.md) | fixed |
-| [Noise of over 0.2 m hid a frozen position](great-noise-hides-frozen-position.md) | partly fixed |
+| [Noise of over 0.2 m hid a frozen position](great-noise-hides-frozen-position.md) | fixed |
 | [Old falses from a radio's queue drove a robot through its stop](queued-falses-drive-through-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [On ROS, a released stop for a lost order came back at each restart](released-loss-returns-at-restart.md) | fixed |
 | [On ROS, a task's end was reported before it was saved](cancelled-told-before-it-is-saved.md) | fixed |
@@ -770,6 +811,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [On a slow edge, a turning robot's sides went three times too fast](edge-limit-ignores-turns.md) | fixed |
 | [One `without` could outlast a restart](first-waiver-outlasts-restart.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One early stamp stalled the robot for a minute and a half](one-early-stamp-stalls-ros.md) | fixed |
+| [One far stray, or a jump as a position froze, wiped its count](far-stray-wipes-stuck-count.md) | fixed |
 | [One lost false delayed the next true](true-waits-behind-lost-false.md) | fixed |
 | [One lost packet let the robot drive for 3 s through a pressed stop](lost-true-of-leased-stop.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [One old message let the next pass as new](second-old-message-ends-pause.md) | fixed |
@@ -785,18 +827,22 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Restarted relays forgot a silent robot](restart-forgets-silent-robots.md) | fixed |
 | [Restoring the log's folder lifted a later hold or park on ROS](restored-note-lifts-later-hold.md) | fixed |
 | [Results and refusals were cleared before any state had them](action-before-order-never-reported.md) | fixed |
+| [Retiring a relay stood a site whose server listed the relays by one DNS name](stale-dns-address-stands-site.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
 | [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
 | [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
 | [The battery's state never lapsed, and was all or nothing](dead-battery-node-reads-charging.md) | fixed |
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
+| [The bridge warned that a lift which it had obeyed was a repeat](obeyed-ros-lift-is-called-a-repeat.md) | fixed |
 | [The ends of a long route were lost when it was dropped](task-ends-lost-in-a-burst.md) | fixed |
 | [The first node's heading and deviation were passed over](first-node-heading-is-ignored.md) | fixed |
 | [The history called an order lifted while a site still had it](history-calls-standing-order-lifted.md) | fixed |
+| [The upgrade's checklist left a site with a dead relay standing](retired-name-fails-at-upgrade.md) | fixed |
 | [The watcher carried a revoked key's hold](watcher-carries-revoked-keys-hold.md) | fixed |
 | [The watcher freed a new site that lacked an older release's hold](watcher-frees-new-site-under-old-hold.md) | fixed |
 | [The watcher took 3 s for each order](watcher-takes-three-seconds-an-order.md) | fixed |
 | [Two sites that returned together held no robot](two-returning-sites-hold-nobody.md) | fixed |
+| [Two stray positions around a loss freed a stuck robot](strays-around-a-loss-free-robot.md) | fixed |
 | [What a node on another computer latched at its start was ignored](remote-order-latched-at-start-ignored.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [What the relays had not heard of counted as obeying](order-said-to-be-obeyed.md) | fixed |
 | [With UTM positions, a robot rested 0.6 m inside a held area](utm-position-overruns-area.md) | fixed |
@@ -828,8 +874,8 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
+| [One robot whose frames hang the model takes every slot](one-hanging-robot-takes-every-slot.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
-| [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | open |
 | [Robots whose limits the model exceeds cost a small pool a tenth of its metres](unsuited-robots-cost-a-small-pool.md) | open |
 | [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
@@ -841,6 +887,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One pinned robot took a small pool from every other steering relay](one-pin-starves-other-cell.md) | fixed |
 | [One robot at a partitioned relay kept the only slot](one-robot-keeps-last-slot.md) | fixed |
 | [Robots that could not soon make a metre kept a short pool](slow-limit-holds-the-pool.md) | fixed |
+| [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | fixed |
 | [With plans shorter than the expiry, a robot stopped after every plan](plan-shorter-than-expiry.md) | fixed |
 | [With two steering relays, robots took turns while most slots idled](split-site-lends-by-weight.md) | fixed |
 
@@ -913,15 +960,19 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [A relay that lies passes its site's cap](lying-relay-passes-its-cap.md) | open |
 | [A canary server never reached the seventh site](seventh-site-never-gets-version.md) | fixed |
+| [A capped site kept an untimed slot of a pin, and its robot stood](capped-site-sticks-on-untimed-pin.md) | fixed |
 | [A region's status called an unseen site well, and blamed the wrong things](region-status-misleads.md) | fixed |
 | [A scaler was told to remove the only pool that took goal images](pool-that-drives-all-is-not-wanted.md) | fixed |
+| [A site at its cap kept a replica whose inputs its robots lacked](capped-site-keeps-replica-without-its-inputs.md) | fixed |
 | [A site at its cap kept a replica whose plans were wrong](capped-site-keeps-wrong-replica.md) | fixed |
 | [A site borrowed slots of a version that its robots could not use](site-borrows-useless-version.md) | fixed |
 | [A site whose calls all failed took four times its plan](failing-site-takes-the-others-slots.md) | fixed |
 | [A site's relays never met, and the region's status did not say so](site-relays-never-meet.md) | fixed |
 | [A small site stayed on one far slot, while smaller sites kept two](small-site-keeps-one-slot.md) | fixed, but for a site with one near and one far slot |
 | [A split site kept twice its cap](split-site-passes-its-cap.md) | fixed |
+| [An empty pool was not wanted while the only server failed every frame](empty-pool-not-wanted-beside-wrong-server.md) | fixed |
 | [More pins than slots kept a site over its cap](two-pins-keep-site-over-its-cap.md) | fixed |
+| [One rejected robot's fallback took a capped site's only slot](failing-robots-fallback-takes-the-capped-slot.md) | fixed |
 | [Revoking a shared key did less or more than it said](shared-key-revoked-in-part.md) | fixed |
 | [Robots whose pin failed stood beside an idle fallback](shared-fallback-is-never-borrowed.md) | fixed |
 | [Servers that drove nobody hid the need for replicas](dead-server-takes-share-of-slots-wanted.md) | fixed |
@@ -951,7 +1002,10 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A pool that scaled to nothing raised two critical alerts](pool-scaled-to-zero-pages.md) | fixed |
 | [A relay that steered nobody was ready](relay-that-steers-nobody-is-ready.md) | fixed |
 | [A relay that was cut off while a server drained missed it for an hour](cut-off-relay-misses-drained-server.md) | fixed |
+| [A relay that woke from a freeze showed standing robots as driving](woken-relay-calls-standing-robots-driving.md) | fixed |
+| [A relay's restart made clean exits pass for a crash loop](relay-restart-turns-clean-exits-into-crashes.md) | fixed |
 | [A relay's restart made the watcher forget dead nodes](watcher-forgets-the-dead.md) | fixed |
+| [A replica that died just after a drain stayed lost when it was replaced](drain-before-death-keeps-loss.md) | fixed |
 | [A replica that drained while one site was away was called lost](replica-drained-in-outage-called-lost.md) | fixed |
 | [A robot in a crash loop was well](crash-loop-is-well.md) | fixed |
 | [A robot on its fallback hid its low disk](one-trouble-hides-another.md) | fixed |
@@ -1025,6 +1079,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Two watchers kept a dead fleet driving](two-watchers-keep-dead-fleet-driving.md) | fixed |
 | [With a slowed model, status flapped to well while robots crawled](crawl-flaps-to-well.md) | fixed, with [half-late-answers-stay-green.md](half-late-answers-stay-green.md) |
 | [With goal images, a line of 8 Mbit/s was said to carry about none](goal-images-hide-line-rate.md) | fixed |
+
+## Tests
+
+| note | status |
+| --- | --- |
+| [Tests failed after one stall, or a slow discovery](tests-fail-after-one-stall.md) | fixed |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
 `Area: guard. Status: current.`

@@ -12,4 +12,4 @@ Area: logs. Status: open.
 A model that tested it made a card fail for 3 s at a backlog's first upload. Zeros were archived and sound segments deleted, so it was taken back.
 Left to try: count the day from the first failed read.
 
-**Test.** The patch has one.
+**Test.** `suites/bad-sector-is-never-deleted`.

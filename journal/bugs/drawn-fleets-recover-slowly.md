@@ -113,6 +113,18 @@ Four fixes, to [the line](line-jitter-stops-site.md), [a passing delay](passing-
 
 ## Seeds 9120001 to 9123000
 
-27 of 5,250 trials failed: [the manual](../../docs/scenarios.md#the-search) has the counts. None has been traced, and all are in `tests/known-bugs/relay/fleets`.
+27 of 5,250 trials failed: 23 with radios, and four comparisons. None has been traced, and all are in `tests/known-bugs/relay/fleets`.
 The first 2,192 seeds ran just before two small changes: to how a robot's rate is first estimated, and to the judge of lifted and lasting orders. The rest ran after both.
 A part rerun with the first change failed four radio fleets that had passed, which are saved too, and passed several that had failed.
+
+## Seeds 9410001 to 9413000
+
+On the release's source, 46 of 5,250 trials failed: [the manual](../../docs/scenarios.md#the-search) has the counts. No promise broke. Only the `recovery` fleets were read.
+All are in `tests/known-bugs/relay/fleets/untraced`, which the script leaves out to save time. `build/tests/search/retrial FILE own` judges one.
+Eight are plain `recovery` fleets, where the earlier seeds had none. All eight also fail on 505061d9, and six before ac55e2e6.
+
+| fleet | fails, of seeds 1 to 8 | cause |
+| --- | --- | --- |
+| 9411898, 9412884 | 6, 7 | Batches are proved anew after a restart or wrong plans, as for 610535. With `batch = 1`, both pass on eight seeds. |
+| 9410026 | 8 | The only relay had been 280 times slower. Plans drove 26% of the ticks in the third second after that, and 85% in the fourth. |
+| 9410277, 9410451, 9411483, 9412683, 9412912 | 0, 0, 1, 1, 1 | Not traced, and mostly the luck of one seed. |

@@ -1,6 +1,6 @@
 # Noise of over 0.2 m hid a frozen position
 
-Area: orders. Status: partly fixed.
+Area: orders. Status: fixed.
 
 **Found by** a model that mended the test for frozen positions.
 
@@ -15,9 +15,23 @@ position has followed the commands for 2 m, or has gone 10 m.
 Summing the angles of the position's path, in place of counting reversals, called 2 of 100 sound drives stuck after a correction.
 A position that drifts as the robot is told to drive is what a sound localiser gives, so nothing can tell those apart.
 
-**What is left.** A stray position widens the noise while a held robot's commands cannot lead further, which frees it for a while:
-`vda/noise-at-rest-unfreezes-position`. Left to try: keep a place stuck until the position has stayed away from it.
+**At rest.** A model that tested that fix freed a held robot with single stray positions. They widened the noise, while the commands could lead no further.
+So a robot that stops with a stuck position keeps what it drove unseen, until the position has stayed beyond that place's noise for a second.
+Meanwhile its radius grows by as much as the position strays. A longer stray is all that a correction would show, so it passes for one.
 
-**Test.** `Whereabouts.NoNoiseHidesAStuckPosition`, `NoiseSlipAndCorrectionsMakeNoSoundPositionStuck`, `test_nor_does_great_noise_hide_a_stuck_position`.
+This begins only at rest. What the robot then drives adds to its radius, and not to the distance that ends a VDA 5050 order, since a sound
+localiser that gives a position each second looks stuck between two of them. With a fixed radius, noise let the robot off once, and it drove 1 m.
 
-**Cost.** A blocked robot with a noisy localiser must be moved further than 0.5 m before its position counts again.
+**Test.** `Whereabouts.NoNoiseHidesAStuckPosition`, `StrayPositionsFreeNoRobotThatStandsWithAStuckOne`, `NoiseSlipAndCorrectionsMakeNoSoundPositionStuck`, `test_nor_does_great_noise_hide_a_stuck_position`.
+
+**Cost.** A blocked robot with a noisy localiser must be moved further than 0.5 m before its position counts again. It then waits a second more.
+
+A false alarm at rest also lasts longer. Each row had 100 simulated drives of 30 legs at 1 m/s, with a sound localiser and noise of 0, 5 and 20 cm.
+
+| new positions a second | largest radius, before and after | drives that ended stuck, of 300, before and after |
+| --- | --- | --- |
+| 17 | 1.0 m, 2.6 m | 0, 0 |
+| 2 | 2.8 m, 5.0 m | 0, 4 |
+| 1 | 3.4 m, 5.4 m | 2, 11 |
+
+Such a robot drives on and is cleared, unless an area is within that radius, or a fleet manager's 2 m were passed.

@@ -31,3 +31,5 @@ The bridge also warns at its start. A base whose odometry comes from another pro
 
 **Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
 See `test_a_paused_controller_moves_on_no_old_command`. The script `ros/paused-twist-base-gets-old-commands` shows the rest.
+
+Checked by a model that did not write it. The proof holds for one old command. That about 11 arrive is a choice against false stops.

@@ -16,4 +16,4 @@ Doubling one warm-up's patience was tried first. Robots then stood on for about 
 
 **Test.** `Adapter.AWarmUpThatIsNeverAnsweredKeepsNoMendedModelOut`.
 
-**Cost.** A model that restarts slowly gets one more call from each slot for each `timeout_s`.
+**Cost.** A model that restarts slowly gets one more call for each `timeout_s`.

@@ -11,6 +11,7 @@ Area: bases. Status: fixed for the first pull.
 **Fix.** A parked or locally stopped robot's run is not measured. A late base that is parked after each try is still blamed once it has been blocked at two places.
 
 **Left.** So a second pull, within 3 s of a second blocked start, still latches: `bases/stopped-robot-moved-twice-latches-fault`. A late base whose program parks it at each halt gives the
-same calls and readings. To excuse the pull would let that base lunge at every task.
+same calls and readings. To excuse the pull would let that base lunge at every task. A model that did not write this checked it by reading. It holds for a pull
+that a late base could have made, which need not be every pull.
 
 **Test.** `FollowingCheck.ABlockedRobotMayBePulledFreeOnceItIsParked`, and `test_a_blocked_robot_may_be_pulled_free` in `tests/real/stops`.

@@ -11,15 +11,31 @@ hold.
 
 **Fix.** Each server tells its relays which relays it lists. Until one list has no more relays than the site knows of, a relay is
 not sure. Later lists are not doubted, so servers may list a relay before it first starts. A sealed copy that brings new orders
-and names an unknown relay has the same effect, at any time. Robots' lists are not used, since a robot that roams lists addresses
-that are rightly silent. Two gaps are left. In one, no list has the third relay. spec/orders.pml found the other: two restored
-relays hear each other and no server, and one then learns the third's name without its book, and is vouched for by the other. That
-looks just like a new relay that joins. The model assumes that a server comes first.
+and names an unknown relay has the same effect, at any time. Models that tested this fix found three holes in it, now closed:
 
-**Test.** `RestoredQuorum.*`, and the model's `NO_LISTS`.
+- Any name in `retired` excused one stranger. A retired relay now explains only its known addresses.
+- One DNS name for all relays counted as one relay. Each address of one family now counts, unless the relay is alone.
+- Before any server ran, two restored relays were sure between them. One then learnt the third's name, as from a mended config,
+  and the other vouched for it. A robot drove 3.8 m. A relay now counts the members that its certainty rests on, and the first
+  list that it agrees with ends that certainty if the count is short.
 
-**Cost.** A relay that restarts waits if every server lists a dead address that no member or retired relay accounts for. Each
-server sends its list every 2 s, about 25 bytes for each relay.
+[No relay can know](../what-no-relay-can-know.md) of one that some server leaves out of its list.
 
-A model testing this fix found that any name in `retired` excused one stranger. A retired relay now explains only its known addresses.
-One DNS name for all relays still counts as one relay, since its silent addresses may be second ones. Older servers send no list.
+[One attempt](../paths/own-interfaces.patch) had a lone relay doubt each address under a server's DNS name that is on none of its
+interfaces, unless it is behind NAT. It closes the case, but stands a sound site, so it is not kept. Metres in 8 s, with real processes:
+
+| the name's second address | as it is | with the attempt |
+| --- | --- | --- |
+| A forgotten relay's, which has a hold | 3.7 | 0 |
+| The relay's own, on a second interface | 3.6 | 3.6 |
+| On no interface, with no other relay, as a router's outer address is | 3.7 | 0 |
+
+In the first and last rows, the relay has the same config, list and interfaces, and the address is as silent.
+
+**Test.** `RestoredQuorum.*`, and the model's `NO_LISTS` and `NO_ROLL`. `tests/known-bugs/orders/relay-that-nobody-lists-is-missed.py`
+shows what is left.
+
+**Cost.** A relay that restarts waits if every server lists a dead address that no member or retired relay accounts for. That
+includes a name with more addresses than the site has relays
+([two for each](two-addresses-for-each-relay-stand-site.md)). A relay that is added to the configs before any server has run must
+start before the site steers. Each server sends its list every 2 s, about 25 bytes for each relay, or 45 under a name.

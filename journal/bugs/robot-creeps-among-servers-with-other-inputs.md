@@ -9,4 +9,4 @@ Area: blame. Status: fixed.
 **Fix.** Each offer has a digest of those inputs, and tiers part by it. A rejection says that the frame lacked an input. The robot then keeps away from that digest
 for 10 s, unless no other is left.
 
-**Test.** `test_a_robot_finds_the_one_server_of_its_version_whose_inputs_it_has`.
+**Test.** `Blame.ARobotGoesToTheServersOfItsVersionWhoseCamerasAndStateItHas`, `test_a_robot_finds_the_one_server_of_its_version_whose_inputs_it_has`.

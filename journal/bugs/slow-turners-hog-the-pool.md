@@ -1,6 +1,6 @@
 # Robots that only turn, and slowly, keep a short pool from the others
 
-Area: pacing. Status: open.
+Area: pacing. Status: fixed.
 
 **Found by** a model testing recent fixes.
 
@@ -8,6 +8,6 @@ Area: pacing. Status: open.
 
 **Cause.** A robot counts as dawdling only after a whole circle's time within one turn. A slow robot's turn is cut short sooner, and it keeps its place.
 
-**Fix.** None yet.
+**Fix.** Half of the time for which a turn waits for its metre also counts as dawdling. A robot that needs longer to turn round does so over several turns.
 
-**Test.** `tests/known-bugs/relay/slow-turners-hog-the-pool.py`, which is expected to fail.
+**Test.** `SlowTurns.NorDoOnesThatWouldTakeLongerThanATurnToTurnRound`, whose last robot stood for 57 s.

@@ -12,4 +12,5 @@ Area: orders. Status: fixed.
 
 **Test.** `test_two_sites_that_return_together_both_join`.
 
-**Cost.** A site that joined while another was away is held again when that one returns. `leash keys` says so.
+**Cost.** A site that joined while another was away is held again when that one returns. `leash keys` says so. That is kept on
+purpose (returning-site-holds-newer-site): the site that was away may bring orders for the region, which the newer site lacks.

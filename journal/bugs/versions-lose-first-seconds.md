@@ -11,4 +11,4 @@ Area: status. Status: partly fixed.
 **Fix.** A boot's first relay counts from the boot. A change of relay still loses up to a sample at each of the two, since relays do not
 tell each other what they have counted.
 
-**Test.** `Cluster.WorkBeforeARelaysFirstSampleOfARobotIsCounted`.
+**Test.** `Cluster.WorkBeforeARelaysFirstSampleOfARobotIsCounted`. `suites/change-of-relay-loses-counts` shows what is left.

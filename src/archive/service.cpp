@@ -50,9 +50,7 @@ struct Connection {
 
 ServiceConfig read_service_config(config::Table root) {
   ServiceConfig config;
-  root.require("folder", R"("/var/lib/leash-archive")");
-  config.folder = root.path("folder");
-  if (root.has("folder") && config.folder.empty()) root.refuse("folder", "is empty; name a folder");
+  config.folder = root.folder("folder", R"("/var/lib/leash-archive")");
   config.is_pretend = host::read_is_pretend(root);
   config.listen = host::read_address(root, "listen", config.listen);
   config.keyring_file = root.path("keyring");

@@ -1,3 +1,5 @@
+#include "cli/robot.h"
+
 #include "base/try.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
@@ -81,6 +83,8 @@ void add_base_test(CLI::App& app) {
 }
 
 }  // namespace
+
+host::RobotConfig read_bridged_robot(config::Table root) { return ros::read_config(root).robot; }
 
 void add_robot(CLI::App& app) {
   add_base_test(app);

@@ -9,11 +9,14 @@
 
 #include "archive/service.h"
 #include "base/random.h"
+#include "bases/keeper_settings.h"
 #include "cli/command.h"
+#include "cli/robot.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "io/disk/descriptor.h"
 #include "io/net/address.h"
+#include "io/net/socket.h"
 #include "io/replace_file.h"
 #include "lab/run/process/child.h"
 #include "lab/run/process/signals.h"
@@ -193,6 +196,32 @@ Result<Drafts> draft_configs(const SandboxFlags& flags, std::map<std::string, Co
   return drafts;
 }
 
+// Only its tables say which kind of robot a config is for.
+host::RobotConfig read_any_robot(config::Table root) {
+  if (root.has("ros")) return read_bridged_robot(root);
+  if (root.has("keeper")) return bases::read_keeper_robot_config(root).first;
+  return host::read_deadline_robot_config(root);
+}
+
+// It holds the TCP ports all at once, since two nodes may have been given one port.
+Result<> try_ports(const host::RelayConfig& relay, const host::ServerConfig& server,
+                   const std::optional<archive::ServiceConfig>& archive) {
+  const auto taken = [](std::string_view flag, const Error& error) {
+    return fail("{}; choose another port with {}", error.message, flag);
+  };
+  const Result<ops::Port> http = ops::Port::open(relay.options.http);
+  if (!http) return taken("--address", http.error());
+  const Result<int> udp = io::resolve_address(relay.listen).and_then(io::bind_udp);
+  if (!udp) return taken("--address", udp.error());
+  ::close(*udp);
+  std::optional<ops::Port> servers;
+  if (!server.http.empty()) servers = TRY(ops::Port::open(server.http));
+  if (archive && !ops::Port::open(archive->listen)) {
+    return taken("--archive", {fmt::format("cannot listen on {}", archive->listen)});
+  }
+  return {};
+}
+
 Result<Exit> run_sandbox(const SandboxFlags& flags) {
   auto kinds = TRY(config_keys(flags));
   const io::Descriptor lock = TRY(take_folder(flags.folder));
@@ -204,15 +233,18 @@ Result<Exit> run_sandbox(const SandboxFlags& flags) {
         draft ? config::Document::parse(*draft, file) : config::Document::load(file), read);
   };
   const auto relay = TRY(check("relay.toml", host::read_relay_config));
-  TRY(check("server.toml", host::read_server_config));
+  const auto server = TRY(check("server.toml", host::read_server_config));
+  for (const auto& [file, draft] : drafts) {
+    const std::string name = file.filename().string();
+    if (draft && name.starts_with("robot-")) TRY(check(name.c_str(), read_any_robot));
+  }
+  std::optional<archive::ServiceConfig> archive;
   std::vector<std::string> nodes{"relay", "server"};
   if (!flags.archive.empty()) {
-    TRY(check("archive.toml", archive::read_service_config));
+    archive = TRY(check("archive.toml", archive::read_service_config));
     nodes.emplace_back("archive");
   }
-  if (const Result<ops::Port> free = ops::Port::open(relay.options.http); !free) {
-    return fail("{}; choose another port with --address", free.error().message);
-  }
+  TRY(try_ports(relay, server, archive));
   for (const auto& [file, draft] : drafts) {
     if (draft) TRY(io::replace_file(file, *draft, io::Readers::kEveryone));
   }

@@ -221,6 +221,13 @@ std::filesystem::path Table::path(std::string_view key) {
   return whole;
 }
 
+std::filesystem::path Table::folder(std::string_view key, std::string_view example) {
+  require(key, example);
+  std::filesystem::path named = path(key);
+  if (has(key) && named.empty()) refuse(key, "is empty; name a folder");
+  return named;
+}
+
 std::vector<double> Table::numbers(std::string_view key, Range range) {
   std::vector<double> values;
   for (const toml::node* node : elements(section_->find(key))) {

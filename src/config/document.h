@@ -52,6 +52,8 @@ class Table {
   std::string text(std::string_view key, std::string_view fallback = "");
   // Relative to the file's folder. Empty if absent.
   std::filesystem::path path(std::string_view key);
+  // A path that must be there. `example` is as for require().
+  std::filesystem::path folder(std::string_view key, std::string_view example);
   // Lists are empty if absent. A lone value reads as a list of one.
   std::vector<double> numbers(std::string_view key, Range range);
   std::vector<std::string> texts(std::string_view key);

@@ -12,6 +12,7 @@
 #include "control_room/selection.h"
 #include "io/net/secure_network.h"
 #include "keys/key_files.h"
+#include "keys/region.h"
 #include "keys/warrants.h"
 
 namespace leash::control_room {
@@ -45,8 +46,16 @@ class Call {
     const bool lifts_regions = round.errand.lift && round.errand.lift->order().regional();
     if (!is_for_region(round.errand.site) && !lifts_regions) return round;
     for (const Findings& site : round.sites) {
-      for (const std::string& other : site.region) {
-        if (!seeds_.contains(other)) round.beyond_key.insert(other);
+      for (const std::string& listed : site.region) {
+        const std::string name = io::name_of_site(listed);
+        // The key may lead to a site that has left, and whose name another has taken.
+        const auto is_namesake = [&](const Findings& reached) {
+          return reached.site == name && !reached.region.empty() &&
+                 !reached.region.contains(listed);
+        };
+        if (!seeds_.contains(name)) round.beyond_key[name] = Round::Miss::kLacked;
+        if (std::ranges::any_of(round.sites, is_namesake))
+          round.beyond_key[name] = Round::Miss::kNamesake;
       }
     }
     return round;

@@ -104,10 +104,17 @@ struct Complaints {
 void check_key(const Round& round, Reply& reply) {
   if (round.beyond_key.empty()) return;
   reply.outcome = Reply::Outcome::kFailed;
-  reply.problems.push_back(
-      fmt::format("this key does NOT reach {}. Use a key that was issued for all sites since that "
-                  "site joined. If it has left the region, install each other site's keyring",
-                  fmt::join(round.beyond_key, ", ")));
+  std::map<Round::Miss, std::vector<std::string>> sites;
+  for (const auto& [site, miss] : round.beyond_key) sites[miss].push_back(site);
+  for (const auto& [miss, names] : sites) {
+    reply.problems.push_back(fmt::format(
+        "this key {}. Use a key that was issued for all sites since that site joined. If it has "
+        "left the region or begun anew, install each other site's keyring",
+        miss == Round::Miss::kLacked
+            ? fmt::format("does NOT reach {}", fmt::join(names, ", "))
+            : fmt::format("may NOT reach {}, since two sites have had that name",
+                          fmt::join(names, ", "))));
+  }
 }
 
 void check_reading(const Round& reading, Reply& reply) {

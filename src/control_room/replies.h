@@ -10,7 +10,9 @@ struct Round {
   orders::Errand errand;
   std::vector<orders::Findings> sites;
   std::vector<std::string> warnings;  // The network's, such as of a wrong key.
-  std::set<std::string> beyond_key;   // Sites that it was meant for, and that the key lacks.
+  enum class Miss : std::uint8_t { kLacked, kNamesake };
+  std::map<std::string, Miss>
+      beyond_key;  // Sites that it was meant for, and that the key may lack.
 };
 
 Reply reply_to_change(const Round& round);

@@ -3,23 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/quotes.h"
 #include "base/try.h"
 #include "config/document.h"
 
 namespace leash::io {
-namespace {
-
-std::uint32_t last_list_of_sites(const IssuedNames& issued) {
-  std::uint32_t last = 0;
-  for (const auto& [name, list] : issued.generations) {
-    if (name.starts_with(kRegionSitePrefix)) last = std::max(last, list);
-  }
-  return last;
-}
-
-}  // namespace
 
 IssuedNames IssuedNames::in(const Keyring& keyring) {
   IssuedNames issued;
@@ -33,23 +23,21 @@ HighWaterMark<IssuedNames> IssuedNames::beside(const std::filesystem::path& keyr
   return HighWaterMark<IssuedNames>((as_given ? keyring_file : real).string() + ".issued");
 }
 
-std::vector<std::string> IssuedNames::sites() const {
-  const std::uint32_t last = last_list_of_sites(*this);
-  std::vector<std::string> sites;
-  for (const auto& [name, list] : generations) {
-    if (name.starts_with(kRegionSitePrefix) && list == last)
-      sites.push_back(name.substr(kRegionSitePrefix.size()));
-  }
-  return sites;
+IssuedNames IssuedNames::sites_in(const Keyring& keyring) {
+  IssuedNames issued;
+  for (const std::string& site : keyring.region)
+    issued.generations[std::string(kRegionSitePrefix) + site] = keyring.region_generation;
+  return issued;
 }
 
-IssuedNames IssuedNames::with_sites(const std::vector<std::string>& sites) const {
-  IssuedNames next = *this;
-  if (std::ranges::is_permutation(sites, this->sites())) return next;
-  const std::uint32_t list = last_list_of_sites(*this) + 1;
-  for (const std::string& site : sites)
-    next.generations[std::string(kRegionSitePrefix) + site] = list;
-  return next;
+void IssuedNames::update_sites(Keyring& keyring) const {
+  std::map<std::uint32_t, std::vector<std::string>> lists;
+  for (const auto& [name, list] : generations) {
+    if (name.starts_with(kRegionSitePrefix))
+      lists[list].push_back(name.substr(kRegionSitePrefix.size()));
+  }
+  if (!lists.empty() && lists.rbegin()->first >= keyring.region_generation)
+    std::tie(keyring.region_generation, keyring.region) = *lists.rbegin();
 }
 
 Result<IssuedNames> IssuedNames::load(const std::filesystem::path& file) {

@@ -20,10 +20,10 @@ struct IssuedNames {
   static IssuedNames in(const Keyring& keyring);
   static HighWaterMark<IssuedNames> beside(const std::filesystem::path& keyring_file);
 
-  // The region's sites, as the keyring last listed them. Each is an entry, as in a keyring, and its
-  // generation numbers the last list that had it.
-  [[nodiscard]] std::vector<std::string> sites() const;
-  [[nodiscard]] IssuedNames with_sites(const std::vector<std::string>& sites) const;
+  // Each site of the region is an entry, with the generation of the last list that had it.
+  static IssuedNames sites_in(const Keyring& keyring);
+  // Gives the keyring the last list, unless its own is newer.
+  void update_sites(Keyring& keyring) const;
 
   static Result<IssuedNames> load(const std::filesystem::path& file);
   [[nodiscard]] std::string text() const;

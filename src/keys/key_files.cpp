@@ -163,6 +163,7 @@ Result<Keyring> parse_keyring(config::Document document) {
       keyring.joined = identity.generation;
     } else if (identity.name.starts_with(kRegionSitePrefix) && revoked == 0) {
       keyring.region.push_back(identity.name.substr(kRegionSitePrefix.size()));
+      keyring.region_generation = identity.generation;
     } else if (is_left_out_entry(identity.name) && revoked == 0) {
       keyring.left_out[identity.name] = identity.generation;
     } else if (!keyring.nodes.emplace(identity.name, node).second) {
@@ -247,8 +248,9 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   text += "nodes = [\n";
   std::map<std::string, Keyring::Node> entries = keyring.nodes;
   for (const std::string& site : keyring.region) {
-    entries.insert({std::string(kRegionSitePrefix) + site,
-                    {.secret_id = secret_id(keyring.secrets.back()), .issued = 1}});
+    entries.insert(
+        {std::string(kRegionSitePrefix) + site,
+         {.secret_id = secret_id(keyring.secrets.back()), .issued = keyring.region_generation}});
   }
   if (keyring.joined > 0) {
     entries[std::string(kJoinedEntry)] = {.secret_id = secret_id(keyring.secrets.back()),

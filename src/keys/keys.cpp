@@ -184,6 +184,15 @@ bool is_retired_secret(std::string_view entry_name) {
   return entry_name.starts_with(kRetiredSecretPrefix);
 }
 
+std::vector<std::uint32_t> secret_ids_ever(const Keyring& keyring) {
+  std::vector<std::uint32_t> ids;
+  for (const auto& [name, entry] : keyring.nodes) {
+    if (is_retired_secret(name)) ids.push_back(entry.secret_id);
+  }
+  std::ranges::transform(keyring.secrets, std::back_inserter(ids), secret_id);
+  return ids;
+}
+
 // The node's own name may leave no room for a prefix.
 std::string left_out_entry(std::string_view node_name) {
   return fmt::format("{}{:016x}", kLeftOutPrefix,

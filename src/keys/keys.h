@@ -77,8 +77,10 @@ struct Keyring {
   // It ties the keyring to older ones with which it shares no secret.
   std::map<std::string, Node> nodes;
   wire::Site site;  // It has no name unless the cluster is a site of a region.
-  // All sites of that region, so that an operator's key which lacks one is found out.
+  // All sites of that region, so that an operator's key which lacks one is found out. Each is
+  // a name and one of secret_ids_ever(), like leeds@9f04c1d2.
   std::vector<std::string> region;
+  std::uint32_t region_generation = 1;  // Of that list. It is dated, as a key's is.
   // Above 0, it joined a region that had an operator. This is the series of its joining hold.
   std::uint32_t joined = 0;
   // Shared nodes that once had a key for this site, by left_out_entry(), and the newest generation
@@ -91,6 +93,8 @@ Secret random_secret();
 Secret keyed_hash(const Secret& secret, std::string_view text);
 std::uint32_t secret_id(const Secret& secret);
 std::vector<std::uint32_t> secret_ids(const Keyring& keyring);
+// With the retired ones, which come first.
+std::vector<std::uint32_t> secret_ids_ever(const Keyring& keyring);
 inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
 
 // A name is 1 to kMaxNameBytes of printable ASCII with no spaces.

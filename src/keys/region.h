@@ -26,9 +26,12 @@ Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringRea
 bool has_regions_operator(const Keyring& keyring);
 // From now on the site holds its robots, until it has the region's orders.
 void mark_as_joining(Keyring& keyring);
-// Lets each keyring list the sites of all. A site that any other did not list is joining, unless
-// it is the one that was `just_named`. Returns a line on each of those.
-std::string introduce_sites(Region& region, std::string_view just_named = {});
+// Lets each keyring list the sites of all. A site that any other did not list is joining, unless it
+// has just been `marked`. Sites are told apart by their secrets, since a name can pass to another.
+// Returns a line on each that joins.
+std::string introduce_sites(Region& region, std::uint32_t date, std::string_view marked = {});
+// `listed` is one of Keyring::region.
+std::string name_of_site(const std::string& listed);
 
 // The one with the secret that the claim names. Null if there is none.
 const Keyring* find_site(const Region& region, const Claim& claim);

@@ -68,7 +68,8 @@ Motors::Motors(io::Loop& loop, const Setup& setup, const host::Voice& voice,
                                                                     voice, std::move(on_odometry))
                           : nullptr),
       own_(setup.own),
-      limits_(setup.config.options.limits) {}
+      limits_(setup.config.options.limits),
+      lost_(limits_) {}
 
 guard::Senses Motors::sense() {
   guard::Senses senses = keeper ? keeper->base().sense()
@@ -97,6 +98,14 @@ void Motors::send(const guard::Command& command) {
               .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch()),
               .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch()),
               .renewal = command.between_ticks});
+  lost_.note_sent(command);
+}
+
+// A descriptor sees its own queue. A base that is at rest gets the guard's zeros.
+void Motors::on_silent_tick() {
+  const Instant now(RobotClock::now().time_since_epoch());
+  if (descriptor || !lost_.needs_zero(now, *this) || own_->at_rest()) return;
+  send({.valid_until = now + guard::kCommandLife});
 }
 
 std::optional<Instant> Motors::left_at() {

@@ -7,6 +7,7 @@
 
 #include "bases/deployed_keeper.h"
 #include "bases/descriptor_base.h"
+#include "bases/lost_command.h"
 #include "host/robot/motors/stop_latch.h"
 #include "leash/robot.h"
 
@@ -40,6 +41,7 @@ class Motors final : public host::MotorBase {
   }
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
+  void on_silent_tick() override;
   std::optional<Instant> left_at() override;
 
   host::StopLatch stop;
@@ -49,6 +51,7 @@ class Motors final : public host::MotorBase {
  private:
   leash::MotorBase* const own_;
   const guard::Limits limits_;
+  bases::LostCommand lost_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
 };
 

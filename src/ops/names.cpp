@@ -7,11 +7,6 @@
 #include <iterator>
 
 namespace leash::ops {
-namespace {
-
-constexpr std::uint32_t kUnheardAfterMs = 2000;
-
-}  // namespace
 
 std::size_t state_of(const RobotState& robot) {
   if (robot.has_sign_off()) return kSignedOff;

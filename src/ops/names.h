@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,8 @@
 #include "relay/view.h"
 
 namespace leash::ops {
+
+inline constexpr std::uint32_t kUnheardAfterMs = 2000;
 
 // Those of wire::Motion, and three more.
 inline constexpr auto kRobotStates = std::to_array<std::string_view>(

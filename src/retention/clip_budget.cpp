@@ -14,6 +14,7 @@ namespace {
 // The budget of this long can be saved up: 100 MB by default, or eight clips of 24 kB frames.
 constexpr Duration kAllowanceSpan = 6h;
 constexpr Duration kBudgetSavePeriod = 10min;
+constexpr double kMostDebt = 1e18;  // It can still be saved as an integer.
 
 std::optional<SavedBudget> read_budget(io::Disk& disk) {
   log::BlockScanner scanner(disk, kClipBudgetName, 0);
@@ -37,7 +38,7 @@ ClipBudget::ClipBudget(io::Disk& disk, double bytes_a_day, Instant now, WallTime
       saved_at_(now) {
   const std::optional<SavedBudget> saved = read_budget(disk);
   if (!saved) return;
-  bytes_ = saved_bytes_ = static_cast<double>(saved->bytes());
+  bytes_ = saved_bytes_ = std::clamp(static_cast<double>(saved->bytes()), -kMostDebt, most());
   last_was_mark_ = saved->last_was_mark();
   credited_until_ = WallTime(std::chrono::seconds(saved->credited_until_unix_s()));
   // The years since a clock that was never set did not pass.

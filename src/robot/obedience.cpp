@@ -61,6 +61,11 @@ bool Obedience::drives_outside_an_area() const {
   return !outside_.empty() && last_tick_.command && last_tick_.command->velocity.linear_um_s != 0;
 }
 
+bool Obedience::knows_an_area() const {
+  return std::ranges::any_of(selected_,
+                             [](const wire::Order& one) { return orders::has_area(one); });
+}
+
 void Obedience::on_report(const guard::Report& report, bool base_has_fault) {
   last_tick_ = report;
   if (base_has_fault || fault_ != 0) {

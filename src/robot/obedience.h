@@ -39,6 +39,8 @@ class Obedience {
 
   // It may enter an area with any tick.
   [[nodiscard]] bool drives_outside_an_area() const;
+  // Some order for this robot has one.
+  [[nodiscard]] bool knows_an_area() const;
   // It takes the place of the robot's own.
   [[nodiscard]] const std::optional<Pin>& pin() const { return pin_; }
 

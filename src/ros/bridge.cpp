@@ -316,6 +316,7 @@ void Bridge::on_keepers_odometry(const bases::Reckoning& now) {
 }
 
 bool Bridge::base_listens() const {
+  if (connection_.wrong_timeout_s()) return false;
   return keeper_ || (session() && session()->commands.subscribers().current_count > 0);
 }
 
@@ -338,6 +339,13 @@ void Bridge::review() {
             "liveliness"
           : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",
                         config_.ros.stamped ? "TwistStamped" : "Twist");
+  if (const std::optional<double> timeout_s = connection_.wrong_timeout_s()) {
+    command_health_.trouble = fmt::format(
+        "{} has a cmd_vel_timeout of {:g} s, but cmd_vel_timeout_ms is {}, so it would not keep "
+        "to deadlines; set its cmd_vel_timeout to {:g}, and start it again",
+        config_.ros.controller(), *timeout_s, config_.ros.stamp_timeout / 1ms,
+        to_seconds(config_.ros.stamp_timeout));
+  }
   review(command_health_);
   orders_.report();
   if (odometry_health_.well && !seen_at_rest_ && !keeper_ &&

@@ -1,6 +1,7 @@
 #include "ros/connection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "ros/dispatch.h"
@@ -37,7 +38,11 @@ Session::Session(const io::Clock& clock, const Settings& settings,
           {QosLevel::kLatched, host::Tasks::kEndsRemembered, Dispatch::kStatusesKept})),
       list(reliable.open_writer(settings.task_list, kString, {QosLevel::kLatched})),
       answers(reliable.open_writer(settings.answer, kString, {.depth = 16})),
-      state(reliable.open_writer(settings.state, kString, {QosLevel::kLatched})) {}
+      state(reliable.open_writer(settings.state, kString, {QosLevel::kLatched})) {
+  if (settings.stamp_timeout > 0ms) {
+    cmd_vel_timeout.emplace(reliable.open_parameter(settings.controller(), "cmd_vel_timeout"));
+  }
+}
 
 Connection::Connection(io::Loop& loop, const Settings& settings, Orders& orders, host::Voice voice,
                        Hooks hooks)
@@ -98,6 +103,7 @@ void Connection::watch() {
   if (session_) {
     watch_session(*session_);
     ask_for_counts(*session_);
+    if (session_->cmd_vel_timeout) watch_timeout(*session_->cmd_vel_timeout);
   }
   watch_timer_.set(clock.now() + kWatchPeriod);
 }
@@ -124,6 +130,14 @@ void Connection::ask_for_counts(Session& session) {
   asked_ = std::move(topics);
   ask_again_at_ = now + kCheckPeriod;
   session.best_effort.ask_for_counts(asked_);
+}
+
+void Connection::watch_timeout(RemoteParameter& timeout) {
+  constexpr double kRoundingS = 0.0005;
+  const std::optional<double> answer_s = timeout.poll(loop_.clock().now());
+  if (!answer_s) return;
+  const bool agrees = std::abs(*answer_s - to_seconds(settings_.stamp_timeout)) < kRoundingS;
+  wrong_timeout_s_ = agrees ? std::nullopt : answer_s;
 }
 
 void Connection::check() {

@@ -28,6 +28,7 @@ struct Session {
 
   Participant reliable, best_effort, latched;
   const TopicWriter commands, status, list, answers, state;
+  std::optional<RemoteParameter> cmd_vel_timeout;  // If stamps carry deadlines.
 };
 
 // It works while its loop runs, and the loop must not run again once it is gone.
@@ -47,6 +48,8 @@ class Connection {
   void start();
   // Null while DDS cannot start again.
   [[nodiscard]] const Session* session() const { return session_.get(); }
+  // In seconds, if the controller's last answer was not the config's cmd_vel_timeout_ms.
+  [[nodiscard]] std::optional<double> wrong_timeout_s() const { return wrong_timeout_s_; }
 
  private:
   [[nodiscard]] Participant::Options options_for(Session::Instance which);
@@ -54,6 +57,7 @@ class Connection {
   void watch();
   void watch_session(const Session& session);
   void ask_for_counts(Session& session);
+  void watch_timeout(RemoteParameter& timeout);
   void check();
   void start_again(const std::string& why);
   void restart();
@@ -74,6 +78,7 @@ class Connection {
   Instant looked_at_;
   std::set<std::string> asked_;  // The topics whose publishers were last asked for their counts.
   Instant ask_again_at_;
+  std::optional<double> wrong_timeout_s_;
   Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
   std::vector<in_addr_t> addresses_;      // As the session found them.
   std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.

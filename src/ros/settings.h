@@ -60,6 +60,8 @@ struct Settings {
   [[nodiscard]] bool is_raw(const std::string& topic) const {
     return raw_images && !topic.ends_with("/compressed");
   }
+  // A controller of ros2_control listens on `~/cmd_vel`, unless that is remapped.
+  [[nodiscard]] std::string controller() const { return command.substr(0, command.rfind('/')); }
   [[nodiscard]] Reach reach() const { return {domain, discovery, raw_images}; }
 };
 

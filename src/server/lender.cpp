@@ -15,16 +15,6 @@ namespace {
 
 constexpr Duration kBuildPeriod = 2s;
 
-wire::Listing listing_of(const wire::Roster& roster) {
-  wire::Listing listing;
-  for (const auto& [host, name] : roster.seeds()) {
-    wire::Listing::Seed& seed = *listing.add_seeds();
-    seed.set_host(host);
-    seed.set_name(name);
-  }
-  return listing;
-}
-
 }  // namespace
 
 Lender::Lender(Instant now, const Options& options, wire::Network& network, Slots& slots,
@@ -257,7 +247,7 @@ void Lender::send_offer(Instant now, Borrower& to) {
   fill_offer(now, to, *message.mutable_offer());
   const bool is_build_due = now >= to.told_build + kBuildPeriod;
   if (is_build_due || !to.echoed)
-    *message.mutable_offer()->mutable_orders()->mutable_listing() = listing_of(*to.site->roster);
+    *message.mutable_offer()->mutable_orders()->mutable_listing() = to.site->roster->listing();
   if (is_build_due) {
     to.told_build = now;
     message.mutable_offer()->set_build(std::string(build()));

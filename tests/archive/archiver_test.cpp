@@ -190,6 +190,22 @@ TEST(Archiving, SendsAllButABadSectorAndKeepsThatSegment) {
   EXPECT_TRUE(files_of(site.robot) == five_boots());
 }
 
+TEST(Archiving, DISABLED_ABadSectorKeepsNoLaterSegmentForEver) {
+  Site site;
+  site.robot.unreadable = name_of(1);
+  site.robot.bad_sector = 4096;
+  log::rig::Drive drive(site.robot, {.boot = 6});
+  drive.witnessed = false;
+  drive.plan_every = 0;
+  Archiver archiver(site.robot, BootId{6}, 1h);
+  for (int round = 0; round < 3; ++round) {
+    drive.run(13h);
+    DirectLink link(site.archive);
+    EXPECT_THAT(archiver.run(&link).error().message, HasSubstr("bad sector"));
+  }
+  for (const int number : {1, 2}) EXPECT_FALSE(site.robot.size_of(name_of(number)).value());
+}
+
 TEST(Archiving, GoesOnPastAFileThatItCannotSend) {
   Site site;
   const std::string odd = log::segment_name(1, BootId{1}, "copy");

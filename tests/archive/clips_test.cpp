@@ -114,6 +114,13 @@ TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
   EXPECT_TRUE(halt());
 }
 
+TEST_F(Clips, ALoweredBudgetCutsTheSavingsOfABoardWithNoClock) {
+  ClipBudget(card_, 1e9, now_, {}).spend(now_, {}, 1);
+  ClipBudget lowered(card_, 1e6, now_, {});
+  lowered.spend(now_, {}, 1'000'000);
+  EXPECT_FALSE(lowered.admit(now_, false));
+}
+
 TEST_F(Clips, ABoardWithNoClockEarnsItsBudgetOnlyByRunning) {
   settings_.bytes_a_day = 50e6;
   const Duration set = clock_ahead_;

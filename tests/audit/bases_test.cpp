@@ -193,6 +193,42 @@ TEST(Bases, ABaseThatKeepsACommandPastItsTimeout) {
   EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command for 51 ms"));
 }
 
+void delay_on_link(Motor& row, Duration delay) {
+  row.at += delay;
+  row.valid_until += delay;
+}
+
+TEST(Bases, ATimeoutCountsFromAnArrivalWithin12Ms) {
+  Doctor run(kTimeout, "timeout");
+  const auto row = run.first(Source::kBrake, 3s);
+  delay_on_link(*row, 11'990us);
+  EXPECT_EQ(run.audit().broken_promises, 0) << report::to_text({run.audit()});
+  row->valid_until += 10us;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command"));
+  row->valid_until -= 10us;
+  delay_on_link(*row, 20us);
+  EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command"));
+}
+
+TEST(Bases, AStallExcusesALateArrivalButNoLateStop) {
+  Doctor run(kTimeout, "timeout");
+  auto& rows = run.robot().motors;
+  const auto row = run.first(Source::kBrake, 3s);
+  const Duration sent = row->at;
+  delay_on_link(*row, 18ms);
+  run.host.hold_ups.push_back({sent, 2ms});
+  EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command")) << "too short a stall";
+  run.host.hold_ups.back() = {sent - 10ms, 10ms};
+  EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command")) << "it had ended";
+  run.host.hold_ups.back() = {sent, 18ms};
+  EXPECT_EQ(run.audit().broken_promises, 0) << report::to_text({run.audit()});
+
+  delay_on_link(*row, 302ms);
+  run.host.hold_ups.back() = {sent, 320ms};
+  rows.erase(row + 1, row + 17);
+  EXPECT_TRUE(breaks(run.audit(), kStops, "it had not stopped"));
+}
+
 // The base rests that long after P3's limit. A row of that source shows it, after that long on the
 // link.
 bool a_stop_by_the_timeout_breaks(Duration over, Source shown_by, Duration on_link = 0ms) {

@@ -421,6 +421,15 @@ TEST(Bounded, ARealFreezeCountsItsTicksButNotTheSilenceAfterIt) {
   EXPECT_EQ(run.audit().broken_promises, report.verdict.frozen_ticks);
 }
 
+TEST(Bounded, DISABLED_AStalledHostExcusesASlowStart) {
+  Doctor run;
+  const std::string duration = "duration_s = 7";
+  run.scenario.replace(run.scenario.find(duration), duration.size(), "duration_s = 19");
+  run.host.lives.push_back({9s, Doctor::kRobot, records::Life::Event::kStarted});
+  run.host.hold_ups = {{8s, 12s}};
+  EXPECT_FALSE(breaks(run.audit(), kBounded, "it started, but its loop did not"));
+}
+
 TEST(Bounded, ARobotThatCrashed) {
   Doctor run;
   run.host.lives.push_back({7900ms, Doctor::kRobot, records::Life::Event::kCrashed});

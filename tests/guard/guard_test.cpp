@@ -1099,21 +1099,6 @@ TEST_F(TimeoutBaseTest, ZeroFollowsALateCommandOnceTheBaseShouldHaveStopped) {
   EXPECT_FALSE(tick(kAtRest).awaits_rest);
 }
 
-TEST_F(TimeoutBaseTest, DISABLED_ZeroFollowsALostCommandOnceTheBaseShouldHaveStopped) {
-  get_going();
-  const auto lose = [&](Instant now) {
-    const Command command = guard_.tick(now, kMoving).command.value();
-    guard_.sent(command.accept_by + 1us, true);
-    return command;
-  };
-  const Instant stopped = lose(guard_.next_tick_at()).accept_by + 300ms + 1us;
-  EXPECT_FALSE(tick(kMoving, 10ms).command);
-  EXPECT_FALSE(Guard(guard_).tick(stopped - 1us, kMoving).command);
-  EXPECT_EQ(Guard(guard_).tick(stopped, kMoving).step, 0ms);
-  EXPECT_EQ(lose(stopped).source, Source::kStop);
-  EXPECT_FALSE(tick().command) << "one is enough";
-}
-
 TEST_F(GuardTest, NoZeroFollowsALostCommandThatTheBaseWouldDiscard) {
   get_going();
   guard_.sent(guard_.tick(guard_.next_tick_at(), kMoving).command.value().accept_by + 1us, true);

@@ -719,18 +719,25 @@ TEST(TimedStops, UnevenPlansExcuseNoSlowStopAndBlameNoSoundBase) {
   }
 }
 
+// Odometry comes at 50 Hz for an even seed, and at 10 Hz for an odd one.
+bool halts_in_its_first_stop(std::uint64_t seed) {
+  Bench bench(
+      {.limiter_per_s2 = 1 / 0.53, .loops_a_reading = seed % 2 == 0 ? 2 : 10, .noise = 0.01}, seed);
+  Random random(seed);
+  for (int plan = 0; plan < 12; ++plan)
+    bench.run(random.uniform(0.5, 1), from_seconds(random.uniform(0.06, 0.3)));
+  stop_from(bench, 1, 340ms);
+  return bench.fault().has_value();
+}
+
+TEST(TimedStops, ABaseThatIsTooWeakForItsPlansBendsDoesNotPassForRoughOdometry) {
+  for (std::uint64_t seed = 0; seed < 1000; seed += 2)
+    EXPECT_TRUE(halts_in_its_first_stop(seed)) << seed;
+}
+
 TEST(TimedStops, DISABLED_OnUnevenPlansABaseThatTakes530MsHaltsInItsFirstStop) {
   int unhalted = 0;
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    Bench bench(
-        {.limiter_per_s2 = 1 / 0.53, .loops_a_reading = seed % 2 == 0 ? 2 : 10, .noise = 0.01},
-        seed);
-    Random random(seed);
-    for (int plan = 0; plan < 12; ++plan)
-      bench.run(random.uniform(0.5, 1), from_seconds(random.uniform(0.06, 0.3)));
-    stop_from(bench, 1, 340ms);
-    unhalted += !bench.fault();
-  }
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) unhalted += !halts_in_its_first_stop(seed);
   EXPECT_EQ(unhalted, 0);
 }
 

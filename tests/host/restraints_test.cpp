@@ -5,6 +5,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "host/robot/saved_freeze.h"
 #include "host/robot/saved_pin.h"
 #include "io/disk/posix_disk.h"
 #include "log/rig/flaky_disk.h"
@@ -417,6 +418,23 @@ TEST_F(RestraintsTest, APinOutlastsARestartUnlessItsConfigChanges) {
   restraints.reset();
   std::ofstream(spare / "model_pin") << "torn";
   EXPECT_THAT(boot("").at_start().version, HasSubstr("cannot be read"));
+}
+
+TEST_F(RestraintsTest, AFrozenPositionOutlastsARestartAndOneThatCannotBeReadIsAnywhere) {
+  const auto boot = [&] {
+    restart();
+    return load_freeze(*restraints, [](const std::string&) {});
+  };
+  EXPECT_FALSE(boot());
+  const robot::Freeze freeze{{{-99'999.3, 1e-7}}, 0.3, {0.1, -2}, 5.1};
+  save_freeze(*restraints, freeze);
+  EXPECT_EQ(boot(), freeze);
+  EXPECT_EQ(boot(), freeze);
+  save_freeze(*restraints, {});
+  EXPECT_FALSE(boot());
+  restraints.reset();
+  std::ofstream(spare / "frozen_position") << "torn";
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(boot(), robot::Freeze{.radius_m = 1e6});
 }
 
 TEST_F(RestraintsTest, AnOldOrEmptySecondCopyHidesNoLaterNote) {

@@ -178,13 +178,18 @@ TEST_F(TaskTest, AHoldIsNoFaultDrawsNoServerAndHidesNoFault) {
   start();
   robot->set_instruction("go");
   ASSERT_TRUE(drives());
+  // On a busy machine a robot may rightly halt as it starts.
+  const auto since = [this, earlier = std::ssize(notices.all())] {
+    const std::vector<std::string> all = notices.all();
+    return std::vector(all.begin() + earlier, all.end());
+  };
   robot->set_hold(true);
   ASSERT_TRUE(stands_as(Robot::State::kHeld));
   std::this_thread::sleep_for(500ms);
   const std::size_t calls = site.seen().all().size();
   std::this_thread::sleep_for(1500ms);
   EXPECT_EQ(site.seen().all().size(), calls);
-  EXPECT_THAT(notices.all(), testing::Not(Contains(HasSubstr("halted"))));
+  EXPECT_THAT(since(), testing::Not(Contains(HasSubstr("halted:"))));
 
   robot->set_local_stop(true);
   EXPECT_TRUE(stands_as(Robot::State::kHalted));
@@ -195,7 +200,8 @@ TEST_F(TaskTest, AHoldIsNoFaultDrawsNoServerAndHidesNoFault) {
 
   robot->set_hold(true);
   camera = {};
-  EXPECT_TRUE(warned("halted: the camera"));
+  EXPECT_TRUE(eventually(
+      [&] { return testing::Value(since(), Contains(HasSubstr("halted: the camera"))); }));
 }
 
 TEST_F(TaskTest, TheModelSeesEachCameraAndTheGoalAndASilentCameraHalts) {

@@ -74,6 +74,33 @@ TEST_P(Adapter, AWarmUpThatIsNeverAnsweredKeepsNoMendedModelOut) {
   EXPECT_EQ(next(20s), "ready a");
 }
 
+TEST_P(Adapter, AHungModelGetsOneMoreCallInEachTimeoutHoweverManyItsSlots) {
+  constexpr int kSlots = 4;
+  config_.timeout = 1s;
+  const auto hangs = std::make_shared<std::atomic<bool>>();
+  const auto hung = std::make_shared<std::atomic<int>>();
+  serve(lab::session_for(GetParam(), {"a", [=, this](auto& inputs, auto& stop) {
+                                        std::mutex mutex;
+                                        std::unique_lock lock(mutex);
+                                        const bool is_lost = *hangs;
+                                        *hung += is_lost ? 1 : 0;
+                                        std::condition_variable_any().wait(
+                                            lock, stop, [&] { return !is_lost; });
+                                        return echo_.service("").infer(inputs, stop);
+                                      }}));
+  open(kSlots);
+  ASSERT_EQ(next(), "ready a");
+  *hangs = true;
+  const auto began = std::chrono::steady_clock::now();
+  for (int slot = 0; slot < kSlots; ++slot) start(10 + slot);
+  // Each slot makes its call and then a warm-up. The rest come one at a time.
+  for (int tries = 0; *hung < 2 * kSlots + 4 && tries < 600; ++tries) next(100ms);
+  ASSERT_GE(*hung, 2 * kSlots + 4);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 4 * config_.timeout);
+  *hangs = false;
+  EXPECT_EQ(next(20s), "ready a");
+}
+
 TEST_P(Adapter, AFrozenModelStaysOutThoughNoNewConnectionGetsThrough) {
   config_.timeout = 1s;
   const auto is_frozen = std::make_shared<std::atomic<bool>>();

@@ -174,6 +174,8 @@ TEST_F(OneVerdict, AParkedRobotThatIsRestartedOnPurposeEveryFewMinutesIsWell) {
     EXPECT_EQ(next_verdict(), "well none") << boot;
     now_ += 5min;
   }
+  robot(0).clear_clean_exit_ms();
+  EXPECT_EQ(next_verdict(), "well none") << "a relay that has restarted knows of no exit";
 }
 
 TEST_F(OneVerdict, AParkedRobotsLogAndBaseAreWarningsAndItsCameraIsANote) {

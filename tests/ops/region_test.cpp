@@ -272,6 +272,15 @@ TEST_P(Rollout, MakesUpForNoDeadReplica) {
   EXPECT_EQ(next_verdict(), "well none") << "the pool has been scaled down";
 }
 
+// A drain's last heartbeat can come after that of a replica that died a moment later.
+TEST_F(Rollout, IsNotAssumedForADrainThatEndedBeforeTheDeathWasFound) {
+  for (RelayState& one : *states_.mutable_relays()) one.mutable_servers()->RemoveLast();
+  drain_first();
+  EXPECT_EQ(next_verdict(), "warning capacity_lost");
+  start("replacement");
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutASurge, Rollout, testing::Bool());
 
 }  // namespace

@@ -111,17 +111,57 @@ def in_background(work):
     threading.Thread(target=work, daemon=True).start()
 
 
+@contextlib.contextmanager
+def odometry_coming(controller, robot):
+    """For a robot that closes. Without it, no zero follows a stall in the last brake."""
+    def report():
+        while not done.wait(1 / 15):
+            robot.add_odometry(now := leash.now(), *controller.speeds(now))
+    done, encoders = threading.Event(), threading.Thread(target=report)
+    encoders.start()
+    try:
+        yield
+    finally:
+        done.set()
+        encoders.join()
+
+
+@contextlib.contextmanager
+def timer_beside_the_motor_loop():
+    """Gives a function that says whether a bare timer on that loop's core was held up in a span."""
+    core, file = max(os.sched_getaffinity(0)), CONFIG.with_name("stalls")
+    for task in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (task / "comm").read_text() == "leash-tick\n":
+                os.sched_setaffinity(int(task.name), {core})
+
+    def stalled(start, end):
+        spans = (map(float, line.split()) for line in file.read_text().splitlines())
+        return any(began <= end and ended >= start for began, ended in spans)
+
+    program = Path(__file__).parents[1] / "real/rig/stalls.py"
+    with subprocess.Popen([sys.executable, "-I", program, str(core), file, "0"]) as timer:
+        try:
+            eventually(file.exists)
+            yield stalled
+        finally:
+            timer.kill()
+
+
 def held_with_a_descriptor():
     controller = Controller()
-    with driving(controller, controller.base()) as robot:
+    with (driving(controller, controller.base()) as robot,
+          timer_beside_the_motor_loop() as stalled):
         robot.set_task("go")
         for _ in range(3):
             controller.cruises()
             began = leash.now()
             hold_the_interpreter()
             controller.cruises()
-            during = [one for one in controller.taken if began < one.arrived < began + 1]
-            assert during[-1].v == 0, "with no frames, the lease runs out"
+            last = [one for one in controller.taken if one.arrived < began + 1][-1]
+            # After a stall it sends nothing until odometry shows rest, and the wheels brake alone.
+            is_silent = last.valid_until < began + 1 and stalled(last.arrived, last.valid_until)
+            assert last.v == 0 or is_silent, "with no frames, the lease runs out"
     assert all(one.arrived < one.accept_by + 0.1 for one in controller.offered)
     assert len(controller.taken) > 150
     controller.check_ramps()
@@ -152,7 +192,8 @@ def tasks():
     controller = Controller()
     ends, answers, notices = [], [], []
     CONFIG.with_name("goal").write_bytes(SHELF)
-    with driving(controller, controller.base(), notices.append) as robot:
+    with (contextlib.ExitStack() as until_closed,
+          driving(controller, controller.base(), notices.append) as robot):
         robot.on_task_end(lambda end: ends.append((end.id, robot.task_status(end.id).state.name)))
         robot.on_answer(answers.append)
         first = robot.queue_task("to the shelf", bytearray(SHELF), priority=2)
@@ -168,6 +209,7 @@ def tasks():
         robot.set_hold(False)
         eventually(lambda: robot.task_status(first).state == leash.TaskState.CURRENT)
         controller.cruises()
+        until_closed.enter_context(odometry_coming(controller, robot))
     assert ends == [(refused, "REFUSED"), (second, "CANCELLED"), (urgent, "DONE"),
                     (first, "DROPPED")], ends
     assert [answer.task for answer in answers if answer.done] == [urgent]
@@ -192,10 +234,11 @@ def start_driving(controller, notice=None):
 def two_closers():
     controller = Controller()
     robot = start_driving(controller)
-    in_background(robot.close)
-    with contextlib.suppress(RuntimeError):
-        eventually(lambda: robot.state() is None)
-    robot.close()
+    with odometry_coming(controller, robot):
+        in_background(robot.close)
+        with contextlib.suppress(RuntimeError):
+            eventually(lambda: robot.state() is None)
+        robot.close()
     leash.Robot(CONFIG, Controller().base()).close()  # The folder is free.
     eventually(lambda: controller.taken[-1].v == 0)
 

@@ -509,6 +509,31 @@ TEST_F(Blame, ATaskWithAGoalGoesToTheServersOfItsVersionThatTakeGoals) {
   for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
 }
 
+TEST_F(Blame, ARobotGoesToTheServersOfItsVersionWhoseCamerasAndStateItHas) {
+  expiry_ = 500ms;
+  for (const server::Sensors& takes :
+       {server::Sensors{.cameras = {"rear"}}, {.state_values = 10}}) {
+    for (int i = 0; i < 2; ++i) {
+      rig::TestServer& choosy = servers_.emplace_back(
+          board_, server::Options{fmt::format("choosy{}", servers_.size()), {"a"}}, takes);
+      choosy.latency = 200ms;
+      // The instruction tells this model whose frames lack its input.
+      choosy.output = [&](std::uint64_t) {
+        return choosy.last_seen.instruction() == "go" ? plan_of("v1") : rejection();
+      };
+      choosy.warm_up("v1");
+    }
+  }
+  add_robots(4);
+  robots_[3].pilot().set_instruction(board_.now(), "go blind");
+  EXPECT_LT(fresh_share(10s, 3), 0.1);
+  add_servers(1, "v1", 1);
+  servers_.back().latency = 200ms;
+  board_.run_for(5s);
+  EXPECT_GT(fresh_share(30s, 3), 0.8);
+  for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
+}
+
 TEST_F(Blame, AServerIsNotBlamedForFramesThatLackTheCommittedSteps) {
   add_servers(1, "v1", 2);
   rig::TestServer& asker = servers_.emplace_back(

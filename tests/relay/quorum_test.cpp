@@ -216,6 +216,31 @@ TEST_F(RestoredQuorum, AwaitsARelayThatOnlyItsServersList) {
   expect_a_wait_for_c();
 }
 
+TEST_F(RestoredQuorum, AwaitsARelayThatItsServersListUnderOneNameWithTheRest) {
+  hold_and_restore();
+  board_.dns["all"] = listed_;
+  servers_list_ = {"all"};
+  expect_a_wait_for_c();
+}
+
+TEST_F(RestoredQuorum, VouchesForNoRelayWhoseConfigIsBroughtUpToDateBeforeAnyServerStarts) {
+  hold_and_restore();
+  restart("a");
+  board_.run_for(3s);
+  servers_list_ = listed_;
+  expect_a_wait_for_c();
+}
+
+TEST_F(RestoredQuorum, AwaitsARelayThatItLearnsOfBeforeAnyServerStarts) {
+  hold_and_restore();
+  for (const char* name : {"a", "b"}) {
+    restart(name);
+    board_.run_for(3s);
+  }
+  servers_list_ = listed_;
+  expect_a_wait_for_c();
+}
+
 TEST_F(RestoredQuorum, AwaitsARelayThatOnlyALaterCopyOfTheOrdersNames) {
   wire::Kept its_disk;
   server::Options options{.name = "spare", .relays = {"a"}};
@@ -249,6 +274,43 @@ TEST_F(Quorum, TakesAServersOtherAddressForADeadRelays) {
   kill({"b"});
   servers_list_ = {"a", "outer-b"};
   EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, CountsNoDeadRelayAndNoSecondFamilyUnderAServersOneName) {
+  open_site({"a", "b", "c"});
+  kill({"c"});
+  board_.dns["all"] = {"a", "b", "c", "[a]", "[b]", "[c]"};
+  servers_list_ = {"all"};
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, CountsNoSecondAddressUnderAServersNameForALoneRelay) {
+  open_site({"a"});
+  board_.dns["a.test"] = {"a", "a-by-radio"};
+  servers_list_ = {"a.test"};
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, CostsNothingAsOneDiesAndAnotherRestartsBeforeAnyServerStarts) {
+  open_site({"a", "b", "c"});
+  kill({"c"});
+  restart("a");
+  board_.run_for(3s);
+  kill({"b"});
+  restart("b");
+  board_.run_for(3s);
+  servers_list_ = listed_;
+  EXPECT_TRUE(drives_at("a"));
+}
+
+TEST_F(Quorum, CostsNothingAsConfigsAtADrivingSiteListARelayThatIsYetToCome) {
+  open_site({"a", "b"});
+  ASSERT_TRUE(drives_at("a"));
+  servers_list_ = listed_ = {"a", "b", "yet-to-come"};
+  for (const char* name : {"b", "a"}) {
+    restart(name);
+    EXPECT_TRUE(drives_at(name));
+  }
 }
 
 TEST_F(Quorum, ShrinksOnlyByTheOperatorsWord) {

@@ -74,5 +74,15 @@ TEST_F(SlowTurns, NorDoesOneThatIsOnlyToldTo) {
   EXPECT_GT(creeper.pilot().tally().driven_um, 500'000);
 }
 
+TEST_F(SlowTurns, NorDoOnesThatWouldTakeLongerThanATurnToTurnRound) {
+  guard::Limits slow;
+  slow.angular.max_per_s = 400'000;
+  rig::TestRobot& creeper = add_robot("creep", slow);
+  add_robot("creep", slow);
+  add_robot("go");
+  EXPECT_LE(longest_stand_s(add_robot("go")), 17);
+  EXPECT_GT(creeper.pilot().tally().driven_um, 500'000);
+}
+
 }  // namespace
 }  // namespace leash::relay

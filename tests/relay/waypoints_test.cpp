@@ -12,8 +12,10 @@
 
 #include "base/time.h"
 #include "guard/limiter.h"
+#include "relay/by_hand.h"
 #include "relay/plans/translate.h"
 #include "relay/plans/waypoints.h"
+#include "relay/robots/versions.h"
 
 namespace leash::relay {
 namespace {
@@ -88,6 +90,18 @@ class Rover {
     return *this;
   }
 
+  // So many answers, from the `first` on, lead straight at that bearing instead.
+  Rover& erring(int first, int answers, double bearing_rad) {
+    odd_ = {first, first + answers, bearing_rad};
+    return *this;
+  }
+
+  // Its paths are no faster for leading back.
+  Rover& keeping_pace() {
+    keeps_pace_ = true;
+    return *this;
+  }
+
   Drive drive(double metres, Duration longest) {
     for (Duration now{}; now < longest && drive_.along_m < metres; now += kTickPeriod) {
       if (now % loop_.frames_apart == 0ms) leases_.push_back({now, plan()});
@@ -109,6 +123,12 @@ class Rover {
   struct Lease {
     Duration captured;
     wire::Plan plan;
+  };
+
+  struct Odd {
+    int from = 0;
+    int until = 0;
+    double bearing_rad = 0;
   };
 
   [[nodiscard]] double off_at(double along_m) const { return std::abs(path_(along_m) - place_); }
@@ -134,6 +154,11 @@ class Rover {
     output.set_kind(wire::ModelOutput::WAYPOINTS);
     output.set_linear_scale(1);
     output.set_step_us(loop_.waypoints_apart.count());
+    const bool is_odd = answers_ >= odd_.from && answers_ < odd_.until;
+    ++answers_;
+    const double leg_m = speed_m_s_ * to_seconds(loop_.waypoints_apart);
+    Spot last;
+    Spot given;
     for (Duration time = loop_.waypoints_apart; time <= loop_.horizon;
          time += loop_.waypoints_apart) {
       const Spot off = (place_ - path_(drive_.along_m)) * std::max(0.0, 1 - to_seconds(time));
@@ -141,8 +166,11 @@ class Rover {
           (path_(drive_.along_m + speed_m_s_ * to_seconds(std::max(time, wait_) - wait_)) + off -
            place_) *
           std::polar(1.0, -yaw_);
-      output.add_values(static_cast<float>(seen.real() + noise_(random_)));
-      output.add_values(static_cast<float>(seen.imag() + noise_(random_)));
+      const double bearing_rad = is_odd ? odd_.bearing_rad : std::arg(seen - last);
+      last = seen;
+      given = is_odd || keeps_pace_ ? given + std::polar(leg_m, bearing_rad) : seen;
+      output.add_values(static_cast<float>(given.real() + noise_(random_)));
+      output.add_values(static_cast<float>(given.imag() + noise_(random_)));
     }
     wire::Profile robot;
     robot.set_max_speed_um_s(limits_.linear.max_per_s);
@@ -162,6 +190,9 @@ class Rover {
   std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed): each run must be the same.
   Duration wait_{};
   bool logs_slowing_ = false;
+  bool keeps_pace_ = false;
+  Odd odd_;
+  int answers_ = 0;
   guard::Limits limits_;
   std::deque<Lease> leases_;
   Spot place_;
@@ -234,6 +265,61 @@ TEST(Waypoints, ASteeredRobotStopsOnATightCurveWhosePlansPassOneByOne) {
       EXPECT_LT(drive.most_off_m, loop.expiry == 500ms ? 0.35 : 0.9) << loop << ", " << speed;
       EXPECT_TRUE(noise_m > 0 || drive.along_m > 0.2) << loop;
     }
+  }
+}
+
+TEST(Waypoints, AlsoIfThatCurveIsSlowAndNoisy) {
+  for (const Loop& loop : loops()) {
+    if (loop.expiry != 500ms) continue;
+    for (const double speed : {0.15, 0.2, 0.25}) {
+      const Drive drive = Rover(loop, round_a_circle, speed, 0.035)
+                              .turning(1.5, 3)
+                              .logging_slowing(true)
+                              .drive(6, 60s);
+      EXPECT_LT(drive.most_off_m, 0.35) << loop << ", " << speed;
+    }
+  }
+}
+
+Rover on_a_tight_curve(Duration frames_apart, double speed_m_s, double noise_m) {
+  return Rover({100ms, 500ms, frames_apart, 100ms, 800ms}, round_a_circle, speed_m_s, noise_m)
+      .turning(1.5, 3)
+      .logging_slowing(true)
+      .keeping_pace();
+}
+
+TEST(Waypoints, AlsoIfNoiseMakesMostOfItsPathsSeemToStop) {
+  for (Duration frames_apart = 60ms; frames_apart <= 300ms; frames_apart += 20ms) {
+    for (const double speed : {0.1, 0.125, 0.15}) {
+      const Drive drive = on_a_tight_curve(frames_apart, speed, 0.035).drive(6, 70s);
+      EXPECT_LT(drive.most_off_m, 0.35) << frames_apart / 1ms << ", " << speed;
+      EXPECT_GT(drive.along_m, 0.05) << frames_apart / 1ms << ", " << speed;
+    }
+  }
+}
+
+TEST(Waypoints, AlsoIfAnAnswerOrTwoLeadElsewhereBeforeOrAfterItStands) {
+  for (int first = 0; first < 50; ++first) {
+    for (const double bearing : {0.0, 0.9, -0.9}) {
+      const Drive drive =
+          on_a_tight_curve(100ms, 0.4, kNoiseM).erring(first, 1 + first % 2, bearing).drive(6, 20s);
+      EXPECT_LT(drive.most_off_m, 0.35) << first << ", " << bearing;
+      EXPECT_GT(drive.along_m, 0.2) << first << ", " << bearing;
+    }
+  }
+}
+
+TEST(Waypoints, DISABLED_AlsoIfFiveInARowDo) {
+  EXPECT_LT(on_a_tight_curve(100ms, 0.4, kNoiseM).erring(50, 5, 0).drive(6, 20s).most_off_m, 0.8);
+}
+
+TEST(Waypoints, DISABLED_ButNotOnASlowNoisyLine) {
+  const Path line = [](double along) { return std::polar(along, 0.3); };
+  for (const Loop& loop : loops()) {
+    if (loop.expiry != 500ms) continue;
+    const Drive drive =
+        Rover(loop, line, 0.15, 0.035).turning(1.5, 3).logging_slowing(true).drive(4, 200s);
+    EXPECT_GE(drive.along_m, 4) << loop;
   }
 }
 
@@ -397,6 +483,124 @@ TEST(Waypoints, ASlowPathIsNotTakenForAWait) {
     const Path line = [](double along) { return along; };
     EXPECT_GE(Rover(loop, line, 0.05, kNoiseM).drive(0.5, 600s).along_m, 0.5) << loop;
   }
+}
+
+// A steered robot whose path has turned away to its left.
+class LostPath : public testing::Test {
+ protected:
+  void SetUp() override {
+    robot_.set_max_speed_um_s(1'000'000);
+    robot_.set_max_turn_rate_urad_s(1'500'000);
+    robot_.set_min_radius_um(3'000'000);
+    ASSERT_TRUE(takes(line(0)));
+    for (int i = 1; i < 20; ++i) takes(line(0.05 * i));
+    ASSERT_FALSE(takes(line(1)));
+  }
+
+  static wire::ModelOutput line(double bearing_rad, double speed_m_s = 0.4, int moving = 8) {
+    wire::ModelOutput output;
+    output.set_kind(wire::ModelOutput::WAYPOINTS);
+    output.set_linear_scale(1);
+    output.set_step_us(100'000);
+    for (int i = 1; i <= 8; ++i) {
+      const Spot spot = std::polar(1.0, bearing_rad) * speed_m_s * (std::min(i, moving) / 10.0);
+      output.add_values(static_cast<float>(spot.real()));
+      output.add_values(static_cast<float>(spot.imag()));
+    }
+    return output;
+  }
+
+  bool passes(const wire::ModelOutput& output, const std::string& version) {
+    wire::Plan plan;
+    return translate(output, robot_, plan, {}, &versions_.slip_for(version)).has_value();
+  }
+
+  bool takes(const wire::ModelOutput& output, const std::string& version = "v1") {
+    const bool passed = passes(output, version);
+    if (passed) versions_.on_plan_sent(version);
+    return passed;
+  }
+
+  wire::Profile robot_;
+  Versions versions_;
+};
+
+TEST_F(LostPath, IsNotFoundByAPathThatIsDropped) {
+  for (const double speed_m_s : {9.0, double{NAN}}) {
+    EXPECT_FALSE(takes(line(0, speed_m_s)));
+    EXPECT_FALSE(takes(line(1))) << speed_m_s;
+  }
+  EXPECT_TRUE(takes(line(0)));
+}
+
+TEST_F(LostPath, StaysLostUnderAnotherVersionUnlessThatIsWithinReach) {
+  EXPECT_FALSE(takes(line(1), "v2"));
+  EXPECT_TRUE(takes(line(0), "v3"));
+  EXPECT_FALSE(takes(line(1), "v1"));
+}
+
+TEST_F(LostPath, DISABLED_HoldsUpNoVersionThatLeadsElsewhereOnThatSide) {
+  EXPECT_TRUE(takes(line(1.4), "v2"));
+}
+
+TEST_F(LostPath, IsLostThoughAnotherVersionsPlansPassAndAreNeverSent) {
+  ASSERT_TRUE(takes(line(0)));
+  for (int i = 1; i < 20; ++i) {
+    takes(line(0.05 * i));
+    ASSERT_TRUE(passes(line(0), "late"));
+  }
+  EXPECT_FALSE(takes(line(1)));
+}
+
+TEST(Slip, ARobotMaySwingAcrossAPathThatWasBesideItOnlyAtFirst) {
+  Slip slip;
+  for (const double beyond_rad : {0.9, 0.8, 0.7, 0.6, 0.5, 0.4, 0.2, 0.1})
+    slip.add(beyond_rad, false);
+  for (int i = 1; i < 20; ++i) {
+    slip.add(-0.05 * i, false);
+    EXPECT_FALSE(slip.is_lost()) << i;
+  }
+}
+
+TEST(Slip, AJumpIsNoNewPathAmongNoisyOnes) {
+  for (const bool is_noisy : {true, false}) {
+    Slip slip;
+    for (int i = 0; i < 20; ++i) slip.add(0.1, is_noisy);
+    for (int i = 0; i < 20; ++i) slip.add(0.7, is_noisy && i < 2);
+    EXPECT_EQ(slip.is_lost(), is_noisy);
+  }
+}
+
+TEST_F(LostPath, HidesNoDone) {
+  wire::ModelOutput last = line(1, 0.3, 3);
+  EXPECT_FALSE(takes(last));
+  wire::NamedValue& done = *last.add_named();
+  done.set_name("done");
+  done.set_value(1);
+  EXPECT_TRUE(takes(last));
+}
+
+using LostPathAndRestart = ByHand;
+
+TEST_F(LostPathAndRestart, OnlyAnotherTaskFreesTheRobot) {
+  RobotLink& robot = add_robot();
+  const auto starts = [&](std::uint64_t boot, const std::string& task, int driven_mm = 0) {
+    says(robot).set_boot(boot);
+    says(robot).mutable_telemetry()->set_instruction(task);
+    says(robot).mutable_telemetry()->set_driven_mm(driven_mm);
+    hear(robot);
+  };
+  const auto slip = [&]() -> Slip& { return robot.standing.versions["v1"].slip; };
+  starts(1, "circle");
+  for (int i = 0; i < 20; ++i) slip().add(0.05 * i, false);
+  starts(2, "");
+  starts(2, "circle");
+  EXPECT_TRUE(slip().is_lost());
+  starts(3, "told late", 500);
+  EXPECT_TRUE(slip().is_lost());
+  starts(4, "");
+  starts(4, "far");
+  EXPECT_FALSE(slip().is_lost());
 }
 
 }  // namespace

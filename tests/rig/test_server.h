@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -17,8 +18,9 @@ namespace leash::rig {
 class TestServer final : private server::Model {
  public:
   // Its model is cold until warm_up().
-  TestServer(Switchboard& board, const server::Options& options)
-      : port(board.add(options.name, wire::Role::kServer)),
+  TestServer(Switchboard& board, const server::Options& options, server::Sensors wanted = {})
+      : takes(std::move(wanted)),
+        port(board.add(options.name, wire::Role::kServer)),
         server(board.now(), options, port, *this, stable_hash(options.name)),
         board_(board) {
     port.plug(server);
@@ -26,6 +28,7 @@ class TestServer final : private server::Model {
 
   void warm_up(const std::string& version = "v1") { server.on_model_ready(board_.now(), version); }
 
+  const server::Sensors takes;
   Port& port;
   server::Server server;
   Duration latency = 300ms;
@@ -40,6 +43,8 @@ class TestServer final : private server::Model {
 
  private:
   void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
+
+  [[nodiscard]] server::Sensors sensors() const override { return takes; }
 
   void start(Instant /*now*/, const server::ModelCall& call) override {
     server::ModelOutputs outputs;

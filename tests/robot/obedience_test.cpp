@@ -129,6 +129,8 @@ TEST(Whereabouts, GrowWhileThePositionIsStuckButNotWhileTheRobotOnlyShuffles) {
   EXPECT_NEAR(robot.unseen_m(), 3, 1e-6);
   drive({}, 500, 5);
   EXPECT_NEAR(robot.fix(now).value().radius_m, 3, 1e-6);
+  drive({}, 50, 8);
+  EXPECT_GT(robot.fix(now).value().radius_m, 3);
   drive({}, 1, 8);
   EXPECT_EQ(robot.fix(now).value().radius_m, 0);
 }
@@ -177,6 +179,173 @@ TEST(Whereabouts, NoNoiseHidesAStuckPosition) {
     EXPECT_GT(one.robot.fix(one.now).value().radius_m, 8.5) << seed;
     one.drive({1'000'000, 0}, 3s, [&] { return one.at; });
     EXPECT_EQ(one.robot.unseen_m(), 0) << seed;
+  }
+}
+
+TEST(Whereabouts, StrayPositionsFreeNoRobotThatStandsWithAStuckOne) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    LocalisedDrive one{Random(seed)};
+    const double size_m = seed % 4 == 0 ? 0 : one.random.uniform(0, 0.5);
+    const auto stuck = [&] { return one.noise(size_m); };
+    one.drive({1'000'000, 0}, 4s, stuck);
+    one.drive({}, 60ms, stuck);
+    const auto front_m = [&] {
+      const Fix fix = one.robot.fix(one.now).value();
+      return fix.position.x_m + fix.radius_m;
+    };
+    const double held_m = front_m();
+    ASSERT_GT(held_m, 3) << seed;
+    for (const double stray_m : {-1, -2, -4, -50}) {
+      one.drive({}, seed % 2 == 0 ? 60ms : 900ms, [&] { return stray_m + stuck(); });
+      EXPECT_GT(front_m(), held_m - 0.201) << seed;
+      one.drive({}, 3s, stuck);
+      EXPECT_GT(front_m(), held_m - 0.201) << seed;
+      EXPECT_GT(one.robot.unseen_m(), 3) << seed;
+    }
+    one.drive({1'000'000, 0}, 200ms, stuck);
+    EXPECT_GT(front_m(), held_m - 0.001) << seed;
+    one.drive({}, 1200ms, [&] { return one.at; });
+    EXPECT_EQ(one.robot.fix(one.now).value().radius_m, 0) << seed;
+  }
+}
+
+TEST(Whereabouts, DISABLED_ARobotThatWasBlockedDrivesAwayWithoutReachingBack) {
+  LocalisedDrive one{Random(1)};
+  const auto blocked = [] { return std::complex<double>(); };
+  one.drive({300'000, 0}, 2400ms, blocked);
+  one.drive({}, 200ms, blocked);
+  const std::complex<double> slipped = one.at;
+  const auto rear_m = [&] {
+    const Fix fix = one.robot.fix(one.now).value();
+    return fix.position.x_m - fix.radius_m;
+  };
+  const double at_rest_m = rear_m();
+  ASSERT_LT(at_rest_m, -0.5);
+  for (int i = 0; i < 50; ++i) {
+    one.drive({300'000, 0}, 60ms, [&] { return one.at - slipped; });
+    EXPECT_GT(rear_m(), at_rest_m - 0.05) << i;
+  }
+}
+
+TEST(Whereabouts, NorDoTwoStraysAroundALoss) {
+  LocalisedDrive one{Random(1)};
+  one.drive({1'000'000, 0}, 4s, [] { return 0.0; });
+  one.drive({}, 60ms, [] { return 0.0; });
+  one.drive({}, 60ms, [] { return -4.0; });
+  one.now += 1300ms;
+  one.robot.on_position(one.now, one.now, std::nullopt);
+  one.drive({}, 60ms, [] { return -4.0; });
+  one.drive({}, 60ms, [] { return 0.0; });
+  EXPECT_GT(one.robot.fix(one.now).value().radius_m, 3);
+}
+
+TEST(Whereabouts, AShortSlipCountsNoneOfTheSoundWayBeforeIt) {
+  LocalisedDrive one{Random(1)};
+  one.drive({800'000, 0}, 3s, [&] { return one.at; });
+  const std::complex<double> blocked = one.at;
+  one.drive({800'000, 0}, 1120ms, [&] { return blocked; });
+  const std::complex<double> slipped = one.at - blocked;
+  one.drive({800'000, 0}, 3s, [&] { return one.at - slipped; });
+  EXPECT_GT(one.most_unseen_m, 0.8);
+  EXPECT_LT(one.most_unseen_m, 1.6);
+}
+
+TEST(Whereabouts, DISABLED_NorDoTwoSlipsCountTheSoundWayBetweenThem) {
+  LocalisedDrive one{Random(1)};
+  const auto slipped = [&](double since) { return std::clamp(one.at.real() - since, 0.0, 0.8); };
+  one.drive({800'000, 0}, 10s, [&] { return one.at - slipped(3) - slipped(5); });
+  EXPECT_GT(one.most_unseen_m, 0.8);
+  EXPECT_LT(one.most_unseen_m, 2);
+}
+
+TEST(Whereabouts, ButAStuckPositionThatShiftsOrDriftsKeepsItsCount) {
+  LocalisedDrive shifts{Random(1)};
+  shifts.drive({1'000'000, 0}, 4s, [] { return 0.0; });
+  shifts.drive({1'000'000, 0}, 2s, [] { return 0.6; });
+  EXPECT_GT(shifts.robot.unseen_m(), 5.5);
+  LocalisedDrive drifts{Random(1)};
+  drifts.drive({1'000'000, 0}, 12s, [&] { return drifts.at * std::complex(0.0, 0.125); });
+  EXPECT_GT(drifts.most_unseen_m, 10);
+}
+
+TEST(Whereabouts, NorDoesAFarStrayOrAJumpAsItFreezesLoseTheCount) {
+  for (const double stray_m : {1, 4, 9}) {
+    LocalisedDrive one{Random(1)};
+    one.drive({1'000'000, 0}, 4s, [] { return 0.0; });
+    one.drive({1'000'000, 0}, 60ms, [&] { return std::complex(0.0, stray_m); });
+    one.drive({1'000'000, 0}, 600ms, [] { return 0.0; });
+    EXPECT_GT(one.robot.unseen_m(), 4.5) << stray_m;
+  }
+  LocalisedDrive jumps{Random(1)};
+  jumps.drive({1'000'000, 0}, 60ms, [] { return 0.0; });
+  jumps.drive({1'000'000, 0}, 4s, [] { return 0.3; });
+  jumps.drive({1'000'000, 0}, 600ms, [] { return 0.9; });
+  EXPECT_GT(jumps.robot.unseen_m(), 4.5);
+}
+
+TEST(Whereabouts, ReachFromWhereThePositionFroze) {
+  LocalisedDrive one{Random(1)};
+  one.drive({1'000'000, 0}, 4s, [] { return 0.0; });
+  one.drive({1'000'000, 0}, 1s, [] { return -1.5; });
+  for (const Duration rest : {0s, 2s}) {
+    one.drive({}, rest, [] { return -1.5; });
+    const Fix fix = one.robot.fix(one.now).value();
+    EXPECT_GT(fix.position.x_m + fix.radius_m, one.at.real() - 0.201);
+  }
+}
+
+TEST(Whereabouts, AlsoIfThatPositionIsNoisy) {
+  LocalisedDrive one{Random(1)};
+  one.drive({1'000'000, 0}, 5s, [&] { return one.noise(0.2); });
+  one.drive({1'000'000, 0}, 3s, [&] { return one.noise(0.2) - 1.5; });
+  const Fix fix = one.robot.fix(one.now).value();
+  EXPECT_GT(fix.position.x_m + fix.radius_m, one.at.real() - 0.7);
+}
+
+TEST(Whereabouts, APositionThatComesOnceASecondCountsOnlyTheWaySinceThen) {
+  LocalisedDrive one{Random(1)};
+  for (int i = 0; i < 20; ++i) one.drive({800'000, 0}, 1s, [seen = one.at] { return seen; });
+  EXPECT_NEAR(one.most_unseen_m, 0.8, 0.05);
+}
+
+TEST(Whereabouts, NorDoesItCountTheWayOutAndBack) {
+  LocalisedDrive one{Random(1)};
+  for (int i = 0; i < 20; ++i)
+    one.drive({i / 4 % 2 == 0 ? 800'000 : -800'000, 0}, 1s, [seen = one.at] { return seen; });
+  EXPECT_NEAR(one.most_unseen_m, 0.8, 0.05);
+}
+
+TEST(Whereabouts, ASlipsCountReachesNoFurtherAsThePositionRecovers) {
+  LocalisedDrive one{Random(1)};
+  one.drive({500'000, 0}, 1200ms, [] { return 0.0; });
+  one.drive({500'000, 0}, 900ms, [&] { return one.at - 0.6; });
+  EXPECT_NEAR(one.robot.fix(one.now).value().radius_m, 1.05, 0.01);
+}
+
+TEST(Whereabouts, APauseCountsOnlyUntilTheBaseHasStoppedByItself) {
+  LocalisedDrive one{Random(1)};
+  one.drive({800'000, 0}, 3s, [&] { return one.at; });
+  const Instant paused = one.now;
+  one.robot.on_tick(one.now += 4s, {.skipped = 200});
+  EXPECT_NEAR(one.robot.fix(paused).value().radius_m, 0.24, 1e-9);
+  one.at += 0.12;
+  one.drive({}, 1s, [&] { return one.at; });
+  EXPECT_EQ(one.most_unseen_m, 0);
+}
+
+TEST(Whereabouts, AnInheritedFreezeStandsUntilThePositionHasMoved) {
+  LocalisedDrive before{Random(1)};
+  before.drive({1'000'000, 0}, 4s, [] { return 7.0; });
+  EXPECT_NEAR(before.robot.freeze().value().radius_m, 4, 0.01);
+  before.drive({}, 60ms, [] { return 7.0; });
+  for (const Freeze& freeze : {before.robot.freeze().value(), Freeze{.radius_m = 4}}) {
+    LocalisedDrive after{.random = Random(1), .robot = Whereabouts(freeze)};
+    after.drive({}, 3s, [] { return 7.0; });
+    after.drive({1'000'000, 0}, 400ms, [] { return 7.0; });
+    EXPECT_NEAR(after.robot.fix(after.now).value().radius_m, 4.2, 0.01);
+    after.drive({}, 1200ms, [] { return 11.0; });
+    EXPECT_EQ(after.robot.fix(after.now).value().radius_m, 0);
+    EXPECT_FALSE(after.robot.freeze());
   }
 }
 

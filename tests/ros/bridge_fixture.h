@@ -119,7 +119,11 @@ class BridgeTest : public testing::Test {
     bridge_.reset();
   }
 
-  void TearDown() override { finish(); }
+  void TearDown() override {
+    finish();
+    if (!HasFailure()) return;
+    for (const std::string& notice : notices_.all()) fmt::print("The bridge said: {}\n", notice);
+  }
 
   [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
   [[nodiscard]] std::uint32_t domain() const { return domain_; }

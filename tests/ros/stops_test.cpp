@@ -168,13 +168,16 @@ TEST_F(BridgeTest, AHoldOutlastsARestartThoughAnotherNodeLatchedFalseBefore) {
   start_all();
   peer.flag(topic("leash/hold"), false, Offer::kLatched);
   ASSERT_TRUE(reaches(0.5));
+  // It stays while the bridge runs. One that left just after a stall would rightly be a lost order.
+  std::optional<test::Peer> hand;
   const auto say = [&](bool hold) {
-    test::Peer hand(domain());
-    hand.flag(topic("leash/hold"), hold, Offer::kLatched);
+    hand.emplace(domain()).flag(topic("leash/hold"), hold, Offer::kLatched);
     return eventually([&] { return exists(site.folder() / "log" / "held") == hold; });
   };
   ASSERT_TRUE(say(true));
+  ASSERT_TRUE(eventually([&] { return hindrance() == Hindrance::HELD; }));
   finish();
+  hand.reset();
   start();
   EXPECT_TRUE(says("a hold stands from before the restart; to lift it: ros2 topic pub"));
   ASSERT_TRUE(eventually([&] { return hindrance() == Hindrance::HELD; }));

@@ -180,6 +180,64 @@ TEST_F(Loans, ARobotWhosePinFailsGetsASlotOfItsFallback) {
   EXPECT_GT(metres_in(10s, robot), 9);
 }
 
+TEST_F(Loans, ButOneThatItsFallbackRejectsTooLeavesACappedSiteItsSlot) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
+  for (const char* version : {"v1", "v2"}) {
+    rig::TestServer& host = add_server(80ms, version, {.slots = 2});
+    host.output = [&host, sound = host.output](std::uint64_t frame) -> server::RowOutput {
+      if (host.last_seen.instruction() == "go") return sound(frame);
+      return tl::unexpected(server::Failure({"no"}, server::Failure::kRejected));
+    };
+  }
+  rig::TestRobot& robot = add_robot("york", "v2");
+  EXPECT_GT(metres_in(10s, robot), 5);
+  add_robot("york", "v2", "v1").pilot().set_instruction(board_.now(), "bad");
+  EXPECT_GT(metres_in(120s, robot), 0.9 * 120);
+}
+
+TEST_F(Loans, NorDoesAPinThatWasNeverTimedKeepTheSlotFromAFallback) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
+  add_server(80ms, "v1", {.slots = 4});
+  rig::TestRobot& robot = add_robot("york", "v2", "v1");
+  EXPECT_GT(metres_in(10s, robot), 5);
+  rig::TestServer& pinned = add_server(80ms, "v2", {.slots = 4});
+  const auto sound = std::exchange(pinned.output, [](std::uint64_t) {
+    return tl::unexpected(server::Failure({"no"}, server::Failure::kRejected));
+  });
+  board_.run_for(3s);
+  pinned.output = sound;
+  board_.run_for(20s);
+  EXPECT_GT(metres_in(60s, robot), 50);
+}
+
+TEST_F(Loans, ASiteAtItsCapTradesAServerWhoseInputsNoRobotHas) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
+  add_server(80ms, "v1", {.slots = 2, .tasks = wire::Offer::WITHOUT_GOAL}).output =
+      [](std::uint64_t) {
+        return tl::unexpected(server::Failure({"no goals"}, server::Failure::kRejected));
+      };
+  rig::TestRobot& robot = add_robot("york");
+  robot.pilot().set_instruction(board_.now(), "go there", "a goal");
+  EXPECT_EQ(metres_in(10s, robot), 0);
+  add_server(80ms, "v1", {.slots = 2});
+  board_.run_for(10s);
+  EXPECT_GT(metres_in(10s, robot), 8);
+}
+
+TEST_F(Loans, AlsoIfARobotOfAnotherPinHasThem) {
+  add_site({.name = "york", .planned_slots = 1, .max_slots = 2});
+  add_server(80ms, "v1", {.slots = 4, .tasks = wire::Offer::WITHOUT_GOAL}).output =
+      [](std::uint64_t) {
+        return tl::unexpected(server::Failure({"no goals"}, server::Failure::kRejected));
+      };
+  add_robot("york", "v1").pilot().set_instruction(board_.now(), "go there", "a goal");
+  add_robot("york", "v2");
+  board_.run_for(10s);
+  for (const char* version : {"v1", "v2"}) add_server(80ms, version, {.slots = 2});
+  board_.run_for(20s);
+  for (rig::TestRobot& robot : robots_) EXPECT_GT(metres_in(10s, robot), 8);
+}
+
 TEST_F(Loans, ASiteAtItsCapTradesAServerWhosePlansAreInvalid) {
   add_site({.name = "york", .planned_slots = 1, .max_slots = 1});
   rig::TestServer& first = add_server(80ms);

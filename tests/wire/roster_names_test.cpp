@@ -224,6 +224,17 @@ TEST_F(RosterWorld, ANodeThatHasItsLinksAsksNoNameServer) {
   EXPECT_EQ(lookups, 0);
 }
 
+TEST_F(RosterWorld, ButAServerListsNoAddressThatItsNameHasLost) {
+  names = {{"all", {"1", "2", "3", "4"}}};
+  relays = {{"1", {"a"}}, {"2", {"b"}}, {"3", {"c"}}};
+  start({"all"}, Role::kServer);
+  run_for(20s);
+  ASSERT_EQ(roster->listing().seeds_size(), 4);
+  names = {{"all", {"1", "2", "3"}}};
+  run_for(10s);
+  EXPECT_EQ(roster->listing().seeds_size(), 3);
+}
+
 TEST_F(RosterWorld, RelaysLongGoneDoNotDelayTheLiveOne) {
   relays["1"] = {"home"};
   start({"1"});

@@ -58,7 +58,7 @@ from judge import judge
 from program import Leash
 from released import check_released
 from scenario import SECOND_US, Scenario
-from served import check_calls, served_fleet
+from served import check_calls, check_doctored_calls, served_fleet
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
@@ -125,7 +125,8 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
     if part == "doctored":
         return [*(Job(part, partial(play_doctored, leash, scratch, path), 1, 60)
                   for path in (SMALL, *DOCTORED) if not options.only or path.stem in options.only),
-                Job(part, partial(titled, "doctored bases", check_doctored_bases))]
+                Job(part, partial(titled, "doctored bases", check_doctored_bases)),
+                Job(part, partial(titled, "doctored calls", check_doctored_calls))]
     if part == "commands":
         return [Job(part, partial(titled, part, check_commands, leash, SMALL, scratch,
                                   not options.untimed), 2, 60)]

@@ -109,11 +109,13 @@ def _check_log_rows(robot: Robot) -> None:
 
 
 def _left_late(robot: Robot, boot: str, tick: int) -> bool:
-    """Only the base knows whether it took a late command. Unless the base must then be braked, the
-    robot gives none on the next tick."""
+    """Only the base knows whether it took a late command. Unless the base must then be braked, or
+    was at rest all along, the robot gives none on the next tick."""
     log = robot.records.log
-    goes_on = any(entry.source == "plan" or not robot.limits.only_times_out
-                  for entry in log.get((boot, tick + 1), ()))
+    rests = all(entry.source == "stop"
+                for near in (tick - 1, tick, tick + 1) for entry in log.get((boot, near), ()))
+    goes_on = not rests and any(entry.source == "plan" or not robot.limits.only_times_out
+                                for entry in log.get((boot, tick + 1), ()))
     if len(log[boot, tick]) > 1 or goes_on or not all(
             entry.confirmed for entry in log.get((boot, tick - 1), ())):
         return False

@@ -14,6 +14,8 @@ from scenario import LIMITS, TICK_US, Limits
 
 Row = dict[str, str]
 NOT_FULLY = "P3: not braking at the full rate"
+AFTER_A_CANDIDATE = "P5: confirmed beside or after a candidate"
+AT_REST = ("stop", "stop", "stop")
 NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer", "wheels")
 
 
@@ -111,6 +113,28 @@ def void_start(run: Run, spare_us: int, stall_at_us: int, late_us: int) -> None:
     put(run.tables["timer"][-1:], run_us=int(first["run_us"]) + stall_at_us, late_us=late_us)
 
 
+def leave_late(run: Run, *sources: str, stall_us: int = 21_000, ticks: int = 1) -> None:
+    """Of the first three commands with those sources, the second reaches no motor and is
+    unconfirmed, as the timer is late. The robot goes on at once."""
+    place = next(at for at in range(2, len(run.rows))
+                 if tuple(row["source"] for row in run.rows[at - 1:at + 2]) == sources)
+    late = run.rows[place:place + ticks]
+    for row in late:
+        put(run.both(row)[1:], confirmed=0)
+    run.drop(late)
+    if stall_us:
+        run.tables["timer"].append(dict.fromkeys(run.columns["timer"], "0"))
+        put(run.tables["timer"][-1:], run_us=late[0]["run_us"], late_us=stall_us)
+
+
+def set_off_late(run: Run) -> None:
+    """Between two zeros, the late command is a plan's."""
+    leave_late(run, *AT_REST)
+    put(where(run, "log", robot="pickers:0", confirmed="0"), **{
+        key: run.both(run.plan)[1][key] for key in run.columns["log"]
+        if key not in ("tick", "confirmed")})
+
+
 def shorten(run: Run, quarters: int, last_late_us: int, late_us: int) -> None:
     """A step in the middle of a stop is short, and the rest of that stop follows from it."""
     rows = where(run, "motors", robot=run.brake["robot"])
@@ -165,8 +189,14 @@ CASES: Cases = [
     ("P5: not in the log", lambda run: run.drop(
         [row for row in where(run, "log", confirmed="0") if row["source"] != "stop"])),
     ("P5: confirmed, but it reached no motor", lambda run: run.drop([run.rows[2]])),
-    ("P5: confirmed beside or after a candidate",
-     lambda run: put(where(run, "log", confirmed="0"), confirmed=1)),
+    (AFTER_A_CANDIDATE, lambda run: put(where(run, "log", confirmed="0"), confirmed=1)),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, *AT_REST, stall_us=0)),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, *AT_REST, ticks=2)),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, "stop", "stop", "plan")),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, "brake", "stop", "stop")),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, "brake", "brake", "stop")),
+    (AFTER_A_CANDIDATE, lambda run: leave_late(run, "plan", "plan", "plan")),
+    (AFTER_A_CANDIDATE, set_off_late),
     ("P5: unconfirmed after a clean exit",
      lambda run: put(where(run, "log", robot="pickers:0")[-5:], confirmed=0)),
     ("P5: unconfirmed after a clean exit",
@@ -221,6 +251,10 @@ def check_doctored(scenario: Path, tables: Path, report: Path) -> Findings:
     run.save(folder)
     if {"P4: skipped ticks", BRIEF_STALL} & judge(scenario, folder)[0].counts.keys():
         missed.add("the judge blamed a robot for its host's stall", "of 14.5 ms")
+    leave_late(run := Run(scenario, tables, "pickers:0"), *AT_REST)
+    run.save(folder)
+    for rule in judge(scenario, folder)[0].counts:
+        missed.add("the judge blamed a resting robot for a late zero", rule)
     for *step, right in SHORT_STEPS:
         shorten(run := Run(scenario, tables, "pickers:0"), *step)
         run.save(folder)

@@ -74,6 +74,15 @@ def reverse(robot: Witnessed, lapse_us: int, turns_as_if_v: float) -> None:
     change(robot, COMMAND, 23, v=0.01, w=0.012 * turns_as_if_v / 0.03)
 
 
+def turn_less(robot: Witnessed, turn: float, captured_tick: int = 11) -> None:
+    """In mid-ramp, a plan with a lower tag takes over. As a float, that is just under 0.000142."""
+    robot.messages.append(
+        Message(11 * TICK_US + 1, FRAME, 0.8, 71 * TAG_UNIT, captured_tick * TICK_US, 0))
+    change(robot, FRAME, 10, w=0.012)
+    for tick in range(20, 28):
+        change(robot, COMMAND, tick, w=0.012 if tick < 23 else turn)
+
+
 def skip(robot: Witnessed, frozen_us: int) -> None:
     robot.messages = [each for each in robot.messages if each.at_us != 5 * TICK_US]
     robot.freezes += [(5 * TICK_US, 5 * TICK_US + frozen_us)] * bool(frozen_us)
@@ -94,6 +103,7 @@ CASES: list[tuple[str, Callable[[Witnessed], None]]] = [
     ("P1: the base may keep a command past the expiry",
      lambda robot: change(robot, COMMAND, 127, time_us=2_701_000)),
     ("P2: frame not newer", lambda robot: change(robot, COMMAND, 124, w=TAG_UNIT)),
+    ("P2: frame not newer", lambda robot: turn_less(robot, 0.000142, captured_tick=9)),
     ("P3: not braking without a plan", lambda robot: change(robot, COMMAND, 28, v=0.24)),
     ("P3: a plan drove after a local stop",
      lambda robot: robot.messages.append(note(22.5, STOPPED))),
@@ -106,6 +116,7 @@ CASES: list[tuple[str, Callable[[Witnessed], None]]] = [
     ("P5: another robot's plan drove", lambda robot: reverse(robot, 14_000, 0.0174)),
     ("P5: another robot's plan drove", lambda robot: reverse(robot, 10_000, 0.01725)),
     ("P5: another robot's plan drove", lambda robot: reverse(robot, 0, 0.001)),
+    ("P5: another robot's plan drove", lambda robot: turn_less(robot, 0.000143)),
     (orders.RULES[orders.OVERRUN], lambda robot: restart_forgets(robot, orders.CLEAR, 2)),
     (orders.RULES[orders.LIMIT], lambda robot: restart_forgets(robot, orders.LIFT, 8)),
     (orders.RULES[orders.HOLD], lambda robot: end_late(robot, orders.RESUME, 4)),
@@ -129,6 +140,8 @@ def judged(robot: Witnessed) -> Findings:
 def check_doctored_bases() -> Findings:
     missed = judged(faultless())
     reverse(robot := faultless(), 14_000, 0.01725)
+    missed.merge(judged(robot))
+    turn_less(robot := faultless(), 0.000142)
     missed.merge(judged(robot))
     for place, (rule, doctor) in enumerate(CASES):
         doctor(robot := faultless())

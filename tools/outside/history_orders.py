@@ -103,8 +103,10 @@ def judge_restraints(record: Record, restraints: list[Restraint],
                     other.value for other in restraints if other.machine == each.machine
                     and other.asked < span.ended and other.lifted + EXPIRY_S > span.began
                     and other.promised > each.asked}
+                # A blend may chance on the curve of an old answer. P1 and P2 judge those.
                 versions = {SERVERS[answer.server].version
-                            for answer in record.drivers(each.machine, span)}
+                            for answer in record.drivers(each.machine, span)
+                            if span.began < answer.captured + 2 * EXPIRY_S}
                 obeys = bool(not versions or versions & allowed
                              or span.ended < each.promised + EXPIRY_S)
             else:

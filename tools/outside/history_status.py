@@ -37,11 +37,12 @@ def judge_status(record: Record, restraints: list[Restraint], findings: Findings
                     expect("a site is well while a node or radio is silent", not well, fault)
             for machine, robot in robots.items():
                 expect("it lists another site's robot", machine in FLEET, machine)
-                # What a relay knows of a robot is as it was when that was last heard.
-                since, until = began - robot["silent_s"], ended - robot["silent_s"]
+                # What a relay knows of a robot is as it was when that was last heard. But a relay
+                # holds a robot as soon as it has the order itself.
+                since = began - robot["silent_s"]
                 moved = record.motion(machine, began, ended + STOP_S)
                 possible = [each for each in restraints if each.machine == machine
-                            and each.asked < until and each.lifted > since]
+                            and each.asked < ended and each.lifted > since]
                 calm = not {machine, *relays} & record.struck(since - 5, ended)
                 if robot["state"] == "driving" and f"{machine}.base" not in record.struck(
                         began, ended):

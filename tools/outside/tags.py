@@ -100,7 +100,8 @@ def fitting(frames: list[Message], v: float, w: float, last_v: float, last_w: fl
         if last_v * frame.v < 0:
             most = min(1, max(least, reversed_v / abs(frame.v)))
         slack = ROUNDED * (1 + frame.w / abs(frame.v)) if least < 1 else TAG_UNIT / 2
-        return frame.w * least - slack <= w <= max(frame.w * most + slack, min(last_w, frame.w))
+        whole = round(frame.w, 6)  # A command is in whole microradians a second.
+        return frame.w * least - slack <= w <= max(frame.w * most + slack, min(last_w, whole))
 
     return list(filter(fits, frames))
 

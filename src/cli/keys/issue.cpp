@@ -192,7 +192,9 @@ std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys, std::string_v
 // of it only once it does. But it learns of new names first, so that each key can be revoked.
 Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   const std::set names(arguments.names.begin(), arguments.names.end());
-  std::string done = fs::is_directory(arguments.keyring) ? io::introduce_sites(keyrings) : "";
+  const Keyrings before = keyrings;
+  std::string done =
+      fs::is_directory(arguments.keyring) ? io::introduce_sites(keyrings, date_s()) : "";
   Keyrings planned = keyrings;
   for (auto& [file, keyring] : planned) {
     io::IssuedNames issued = TRY(issued_names(file, keyring));
@@ -229,7 +231,8 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   Keyrings with_names = keyrings;
   for (const KeyFile& key : keys) enter(key.second, with_names, false);
   for (const auto& [file, keyring] : keyrings) note_names(file, keyring);
-  for (const auto& [file, keyring] : with_names) TRY(store(file, keyring));
+  for (const std::size_t i : joiners_first(before, with_names))
+    TRY(store(with_names[i].file, with_names[i].keyring));
 
   const std::vector<Result<>> results = write_keys(keys, keyrings.front().keyring.site.name);
   for (std::size_t i = 0; i < results.size(); ++i) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
+#include <numeric>
 
 #include "base/try.h"
 #include "host/signals_blocked.h"
@@ -43,9 +44,7 @@ void note_names(const fs::path& master, const io::Keyring& keyring) {
 }
 
 void note_sites(const fs::path& master, const io::Keyring& keyring) {
-  const auto note = io::IssuedNames::beside(master);
-  const Result<> noted = note.read().and_then(
-      [&](const io::IssuedNames& old) { return note.raise(old.with_sites(keyring.region)); });
+  const Result<> noted = io::IssuedNames::beside(master).raise(io::IssuedNames::sites_in(keyring));
   if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
 }
 
@@ -54,6 +53,20 @@ Result<> store(const fs::path& master, const io::Keyring& keyring) {
   TRY(io::write_keyring(master, keyring));
   note_sites(master, keyring);
   return {};
+}
+
+bool is_joining(const io::Keyring& before, const io::Keyring& after) {
+  return after.joined != before.joined || std::ranges::any_of(before.nodes, [&](const auto& entry) {
+           return after.nodes.at(entry.first).revoked != entry.second.revoked;
+         });
+}
+
+std::vector<std::size_t> joiners_first(const Keyrings& before, const Keyrings& after) {
+  std::vector<std::size_t> order(after.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_partition(
+      order, [&](std::size_t i) { return is_joining(before[i].keyring, after[i].keyring); });
+  return order;
 }
 
 Result<> lock(const fs::path& keyring) {
@@ -105,7 +118,7 @@ Keyrings with_newest_keys(const Keyrings& stored) {
   for (auto& [file, keyring] : keyrings) {
     const Result<io::IssuedNames> issued = issued_names(file, keyring);
     if (!issued) continue;
-    if (auto sites = issued->sites(); !sites.empty()) keyring.region = std::move(sites);
+    issued->update_sites(keyring);
     for (const auto& [name, generation] : issued->generations) {
       const io::Keyring::Node* newest = newest_entry(stored, name);
       auto own = keyring.nodes.find(name);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "keys/issued_names.h"
@@ -32,6 +33,10 @@ void note_names(const fs::path& master, const io::Keyring& keyring);
 void note_sites(const fs::path& master, const io::Keyring& keyring);
 
 Result<> store(const fs::path& master, const io::Keyring& keyring);
+// It has got a joining hold, or revocations that it missed.
+bool is_joining(const io::Keyring& before, const io::Keyring& after);
+// The order to store them in. Once the rest list a site, only its own keyring says that it joins.
+std::vector<std::size_t> joiners_first(const Keyrings& before, const Keyrings& after);
 // Two commands at once would lose one's change, which may be a revocation. The keyring is replaced
 // on each write, so the lock is on its folder. It lasts until the process exits.
 Result<> lock(const fs::path& keyring);
@@ -46,7 +51,7 @@ std::uint32_t left_out_of(const io::Keyring& keyring, const std::string& name);
 // Of a shared node. That key may be only for sites whose keyrings are not among these.
 std::uint32_t newest_generation(const Keyrings& keyrings, const std::string& name);
 // A restored keyring may lack a node's newest key. Its note has the generation, and for a shared
-// node the other keyrings have the rest. The note also has the region's sites.
+// node the other keyrings have the rest. The note may also have a newer list of the region's sites.
 Keyrings with_newest_keys(const Keyrings& stored);
 
 }  // namespace leash::cli::keys

@@ -56,15 +56,15 @@ Result<Keyrings> region_around(const fs::path& master) {
   return io::read_keyrings(fs::absolute(master).parent_path(), parse_file);
 }
 
-Result<> introduce_to_region(const fs::path& master, std::string_view just_named) {
+Result<> introduce_to_region(const fs::path& master, std::string_view marked) {
   const Result<Keyrings> before = region_around(master);
   if (!before) return {};
   Keyrings region = with_newest_keys(*before);
-  fmt::print("{}", io::introduce_sites(region, just_named));
-  for (std::size_t i = 0; i < region.size(); ++i) {
+  fmt::print("{}", io::introduce_sites(region, date_s(), marked));
+  for (const std::size_t i : joiners_first(*before, region)) {
     const auto& [file, keyring] = region[i];
     const io::Keyring& was = (*before)[i].keyring;
-    if (keyring.region == was.region && keyring.joined == was.joined) continue;
+    if (keyring.region == was.region && !is_joining(was, keyring)) continue;
     TRY(store(file, keyring));
     if (file.filename() == master.filename()) continue;
     fmt::print("Install {} at its site too, since it lists the region's sites.\n",
@@ -77,19 +77,19 @@ Result<> introduce_to_region(const fs::path& master, std::string_view just_named
 
 Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
   wire::Site& site = keyring.site;
-  const std::string old_name = site.name;
-  if (site.name.empty() && (arguments.relays.empty() || !arguments.planned_slots)) {
+  const bool is_new = site.name.empty();
+  if (is_new && (arguments.relays.empty() || !arguments.planned_slots)) {
     return fail(
         "a new site needs --relay HOST:PORT, and --planned-slots: the slots of shared "
         "servers that it needs at its peak");
   }
-  if (site.name.empty() && is_beside_an_operator(arguments.keyring)) {
+  if (is_new && is_beside_an_operator(arguments.keyring)) {
     io::mark_as_joining(keyring);
     fmt::print(
         "The site will hold its robots until it has the region's orders. `leash order list` shows "
         "that hold.\n");
   }
-  if (site.name.empty()) site.name = arguments.keyring.stem();
+  if (is_new) site.name = arguments.keyring.stem();
   site.name = arguments.site_name.value_or(site.name);
   for (const std::string& address : arguments.relays) TRY(io::split_address(address));
   if (!arguments.relays.empty()) site.relays = arguments.relays;
@@ -102,7 +102,7 @@ Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
                "\nShared servers and operators learn of this from their keys, so "
                "issue and install those anew.\nFor `leash status` to show it, install this "
                "keyring at its site."));
-  return introduce_to_region(arguments.keyring, site.name == old_name ? "" : site.name);
+  return introduce_to_region(arguments.keyring, is_new ? site.name : "");
 }
 
 Result<> list(const Arguments& /*arguments*/, const Keyrings& keyrings) {

@@ -70,10 +70,7 @@ void read_order_keys(config::Table root, RelayConfig& config) {
 wire::Kept::Cluster cluster_of(const io::Keyring& keyring) {
   wire::Kept::Cluster cluster;
   cluster.set_site(keyring.site.name);
-  for (const std::uint32_t id : io::secret_ids(keyring)) cluster.add_secret_ids(id);
-  for (const auto& [name, entry] : keyring.nodes) {
-    if (io::is_retired_secret(name)) cluster.add_secret_ids(entry.secret_id);
-  }
+  for (const std::uint32_t id : io::secret_ids_ever(keyring)) cluster.add_secret_ids(id);
   return cluster;
 }
 

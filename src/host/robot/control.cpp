@@ -69,6 +69,7 @@ void Control::enter(const Event& event) {
   if (options_.on_unseen) options_.on_unseen(whereabouts_.unseen_m());
   if (obedience_) obedience_->on_fix(board_.now(), fix);
   event(board_.now(), *robot_);
+  if (options_.save_freeze) save_freeze();
   if (options_.tracker != nullptr)
     options_.tracker->hand_over(board_.now(), robot_->pilot(), shutting_down_);
   pass_on_answer(board_.now());
@@ -150,6 +151,23 @@ void Control::take_frame(const Cameras::Frame& frame) {
 
 void Control::set_position(Instant measured, const std::optional<orders::Position>& position) {
   whereabouts_.on_position(board_.now(), measured, position);
+}
+
+// Each save costs syncs on the log's disk, and a slow localiser seems frozen at many stops.
+void Control::save_freeze() {
+  constexpr double kLeastWhileDrivingM = 1.5;
+  constexpr double kRoomToGrow = 1.25;
+  std::optional<robot::Freeze> freeze = whereabouts_.freeze();
+  if (freeze == options_.freeze) return;
+  if (freeze && !(obedience_ && obedience_->knows_an_area())) return;
+  if (!whereabouts_.rests()) {
+    const double saved_m = options_.freeze ? options_.freeze->radius_m : 0;
+    // A short one stays saved, since a slow localiser would begin and end it again and again.
+    if (!freeze && saved_m < 2 * kLeastWhileDrivingM) return;
+    if (freeze && freeze->radius_m <= std::max(kLeastWhileDrivingM, saved_m)) return;
+    if (freeze) freeze->radius_m *= kRoomToGrow;
+  }
+  options_.save_freeze(options_.freeze = freeze);
 }
 
 void Control::note_mark(std::string note) {

@@ -48,7 +48,8 @@ struct RobotOptions {
   PixelOptions pixels;
   Tracker* tracker = nullptr;  // If there is one, its points are logged.
   robot::Declared declared;
-  robot::ObedienceOptions orders;  // With no `restrain`, the robot takes no part in orders.
+  robot::ObedienceOptions orders;       // With no `restrain`, the robot takes no part in orders.
+  std::optional<robot::Freeze> freeze;  // As it was last saved.
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;     // As in MotorBase.
   std::function<log::Reasons()> take_stops;                // As in CheckedBase.
@@ -60,6 +61,7 @@ struct RobotOptions {
   std::function<void(log::Image)> keep_image;  // Of each admitted plan.
   Recorder::Film film;                         // Each frame.
   Recorder::OnHalt on_halt;                    // That is worth a clip.
+  std::function<void(const std::optional<robot::Freeze>&)> save_freeze;
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   std::function<std::optional<double>()> measured_m;  // As in CheckedBase.
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
@@ -123,6 +125,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
                  std::span<const float> state, jpeg::SharedRaw raw);
   void encode_if_wanted(Instant now, Cameras::Frame& frame);
   void take_frame(const Cameras::Frame& frame);
+  void save_freeze();
   void tell_pilot(Instant now);
   void tell_pin(Instant now);
   void pass_on_answer(Instant now);
@@ -164,7 +167,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::map<InstructionId, std::pair<TaskId, std::string>> recent_tasks_;
   std::optional<Answer> answer_;  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
-  robot::Whereabouts whereabouts_;
+  robot::Whereabouts whereabouts_{options_.freeze};
   std::optional<robot::Robot> robot_;
   std::optional<robot::Obedience> obedience_;
 };

@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "host/robot/saved_freeze.h"
 #include "host/robot/threads/real_time.h"
 #include "host/robot/threads/refused_priority.h"
 #include "host/robot/wifi.h"
@@ -263,6 +264,8 @@ Result<> DeployedRobot::reload_key() {
 RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   RobotOptions options = config.options;
   options.pin = saved_pin_.at_start();
+  if (pose_on_map_) options.freeze = load_freeze(restraints_, voice_.warn);
+  options.save_freeze = [this](const auto& freeze) { save_freeze(restraints_, freeze); };
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.take_stops = [this] { return base_.take_stops(); };
   options.orders.store = orders_.open_copy(voice_.warn);

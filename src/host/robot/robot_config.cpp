@@ -196,10 +196,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   config.odometry = read_odometry(root.table("odometry"));
 
   config::Table log = root.table("log");
-  log.require("folder", R"("/var/lib/leash-robot")");
-  config.log_folder = log.path("folder");
-  if (log.has("folder") && config.log_folder.empty())
-    log.refuse("folder", "is empty; name a folder");
+  config.log_folder = log.folder("folder", R"("/var/lib/leash-robot")");
   config.custody = retention::read_custody_settings(log);
   config.custody.clips.encoding = options.pixels.best;
   if (root.has("vda5050")) {

@@ -154,12 +154,20 @@ bool Run::held_up(const std::string& node, Span span) const {
 }
 
 Duration Run::stalled(const std::string& node, Span span) const {
+  return sum_of_stalls(node, span, {Duration::min(), Duration::max()});
+}
+
+Duration Run::stalled_within(const std::string& node, Span span) const {
+  return sum_of_stalls(node, span, span);
+}
+
+Duration Run::sum_of_stalls(const std::string& node, Span span, Span counted) const {
   Duration total{};
   for (const Span stall : touching(stalls_[history(node).host], span)) {
-    total += stall.length() + records::HoldUp::kPeriod;
+    total += stall.within(counted).length() + records::HoldUp::kPeriod;
   }
   for (const Span pause : history(node).frozen) {
-    if (pause.touches(span)) total += std::min<Duration>(pause.length(), 1h);
+    if (pause.touches(span)) total += std::min<Duration>(pause.within(counted).length(), 1h);
   }
   return total;
 }

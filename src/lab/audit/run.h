@@ -54,8 +54,12 @@ class Run {
   [[nodiscard]] bool held_up(const std::string& node, Span span) const;
   // The sum of the pauses, and the stalls of a millisecond or more, that touch that span.
   [[nodiscard]] Duration stalled(const std::string& node, Span span) const;
+  // Likewise, but only their parts that lie in the span.
+  [[nodiscard]] Duration stalled_within(const std::string& node, Span span) const;
 
  private:
+  [[nodiscard]] Duration sum_of_stalls(const std::string& node, Span span, Span counted) const;
+
   void add_host(const records::HostRecords& host);
 
   std::vector<std::filesystem::path> dirs_;

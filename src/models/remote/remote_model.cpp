@@ -60,7 +60,7 @@ class RemoteModel final : public server::Model {
           on_done({call, outputs}, states_[slot] != State::kReady);
         });
       };
-      slots_.emplace_back(config_, echoes_, early_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, echoes_, early_, scout_, Slot::Events{ready, lost, done});
     }
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -314,6 +314,7 @@ class RemoteModel final : public server::Model {
   Instant quiet_until_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   // Last, so that the threads end first.
+  Scout scout_{config_, echoes_};
   std::deque<Slot> slots_;
   std::jthread watcher_;
 };

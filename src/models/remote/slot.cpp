@@ -11,29 +11,13 @@ constexpr int kMostBusyWaits = 8;
 // Shorter than the time for which HTTP servers keep an idle connection.
 constexpr Duration kProbeAfter = 1s;
 
-// A silent warm-up may wait for a model that is starting anew, or may have been lost. Only the
-// answer to a later call tells which, and ends that `attempt`.
-void overtake(const std::stop_token& stop, const Config& config, Echoes& echoes,
-              const std::stop_source& attempt) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any never;
-  auto last = std::chrono::steady_clock::now();
-  while (
-      !never.wait_until(lock, stop, last + config.timeout, [&] { return stop.stop_requested(); })) {
-    last = std::chrono::steady_clock::now();
-    const std::unique_ptr<Client> client = make_client(config, stop);
-    if (Caller(config, *client, echoes).warm_up(config.timeout))
-      std::stop_source(attempt).request_stop();
-  }
-}
-
 }  // namespace
 
-Slot::Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Events events)
+Slot::Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Scout& scout, Events events)
     : config_(config),
       echoes_(echoes),
       early_(early),
+      scout_(scout),
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -94,12 +78,11 @@ void Slot::run(const std::stop_token& stop) {
 }
 
 Result<> Slot::serve(Client& client, Caller& caller, const std::stop_source& attempt) {
-  std::jthread scout = was_warm_
-                           ? std::jthread(overtake, std::cref(config_), std::ref(echoes_), attempt)
-                           : std::jthread();
+  std::optional<Scout::Watch> watch;
+  if (was_warm_) watch.emplace(scout_, attempt);
   // This also shows that a model which was given up on has finished: it waits behind that work.
   const Result<Caller::WarmUp> warm = caller.warm_up();
-  scout = {};
+  watch.reset();
   if (attempt.stop_requested()) return fail("it lost a warm-up, and answered a later one");
   if (!warm) return tl::unexpected(warm.error());
   was_warm_ = true;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "models/caller.h"
+#include "models/remote/scout.h"
 #include "server/model.h"
 
 namespace leash::models {
@@ -22,8 +23,8 @@ class Slot {
     std::function<void(server::CallId, server::ModelOutputs, Duration held)> done;
   };
 
-  // `config`, `echoes` and `early` must outlive the Slot.
-  Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Events events);
+  // `config`, `echoes`, `early` and `scout` must outlive the Slot.
+  Slot(const Config& config, Echoes& echoes, EarlyInputs& early, Scout& scout, Events events);
 
   // False if the slot is not connected, or has a call already.
   bool try_start(const server::ModelCall& call);
@@ -57,6 +58,7 @@ class Slot {
   const Config& config_;
   Echoes& echoes_;
   EarlyInputs& early_;
+  Scout& scout_;
   Events events_;
   bool was_warm_ = false;
   std::mutex mutex_;

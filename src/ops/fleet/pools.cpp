@@ -66,10 +66,14 @@ class Loss {
     if (made_up_.ago_ms > ago_ms + kDrainFollowsWithinMs) made_up_ = {};
     if (vacant_.ago_ms > ago_ms + kSuccessorFollowsWithinMs) vacant_ = {};
   }
-  void on_death(std::uint64_t size) { lost_ += size; }
+  void on_death(std::uint64_t size) {
+    if (lost_ == 0) first_death_ago_ms_ = ago_ms_;
+    lost_ += size;
+  }
   void on_drain(std::uint64_t size) {
     lost_ += offset(size, made_up_.size);
-    if (lost_ > 0) add(vacant_, size);
+    // A replica dies some time after it was last heard, so a drain just then may have come first.
+    if (lost_ > 0 && first_death_ago_ms_ > ago_ms_ + kUnheardAfterMs) add(vacant_, size);
   }
   void on_arrival(std::uint64_t size) {
     offset(size, vacant_.size);
@@ -78,6 +82,7 @@ class Loss {
 
   std::uint64_t ago_ms_ = 0;
   std::uint64_t lost_ = 0;
+  std::uint64_t first_death_ago_ms_ = 0;  // Of those that make up `lost_`.
   Recent made_up_;
   Recent vacant_;  // By drains since a death.
 };

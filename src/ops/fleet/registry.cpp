@@ -75,8 +75,7 @@ bool keeps_restarting(Instant now, const Registry::Robot& robot) {
   if (runs.size() < kRunsRemembered || robot.state.telemetry().driven_mm() >= 1000) return false;
   if (now - runs[1].first_heard < kRestartsWithin) return true;
   const Duration two_boots = runs.back().first_heard - runs[1].first_heard;
-  const bool all_crashed = !robot.state.has_clean_exit_ms() ||
-                           now - robot.state.clean_exit_ms() * 1ms < runs.front().first_heard;
+  const bool all_crashed = robot.clean_exit < runs.front().first_heard;
   return all_crashed && two_boots < kMissedFor && now - runs.back().first_heard < two_boots;
 }
 
@@ -187,6 +186,8 @@ void Registry::take(const std::string& relay, const RobotState& state, bool list
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = robots_.try_emplace(state.name());
   Robot& robot = found->second;
+  if (state.has_clean_exit_ms())
+    robot.clean_exit = std::max(robot.clean_exit, now_ - state.clean_exit_ms() * 1ms);
   if (!added && !listed && heard < robot.heard + kAccountsDiffer) return;
   if (listed && shows_doubling(robot, relay, state)) robot.doubled_until = now_ + kDoubledFor;
   const bool same_boot = !added && robot.state.boot() == state.boot();

@@ -45,8 +45,9 @@ class Registry {
     bool is_heard = false;  // Or was, when it was listed.
   };
   struct Robot : Entry<RobotState> {
-    Instant reported;       // When its telemetry last changed.
-    std::vector<Run> runs;  // Its last few, oldest first.
+    Instant reported;                     // When its telemetry last changed.
+    std::vector<Run> runs;                // Its last few, oldest first.
+    Instant clean_exit = Instant::min();  // The latest that any relay has told of.
     Instant doubled_until = Instant::min();
     std::optional<Instant> halted_since;
   };

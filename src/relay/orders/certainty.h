@@ -2,6 +2,10 @@
 //
 // A relay promises the others to steer only while it hears so many members. They confirm an order
 // only once fewer than that lack the order. So a relay that keeps its promise misses none.
+//
+// Relays that are restored together may be sure among themselves, and have forgotten a member. So
+// each counts the members that its certainty rests on, its *roll*, until a server's list bears that
+// count out. To learn the forgotten member's name meanwhile is not to have its orders.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +18,8 @@ namespace leash::relay {
 // From when a greeting left, its echo counts for this long.
 inline constexpr Duration kEchoLasts = 2s;
 
+inline constexpr std::uint32_t kWholeRoll = UINT32_MAX;
+
 // Of a site's members. Each count includes this relay.
 struct Hearing {
   std::uint32_t members = 1;
@@ -22,6 +28,8 @@ struct Hearing {
   std::uint32_t unbroken = 1;  // Of those, the ones that have been sure since they started.
   bool vouched = false;        // One of those others is sure.
   bool misses_one = false;     // Some node knows of a relay that is none of these.
+  std::uint32_t roll = 1;      // All that it has heard in this boot, or else a voucher's roll.
+  bool are_listed = false;     // A server lists no relay but these.
 };
 
 class Certainty {
@@ -38,7 +46,10 @@ class Certainty {
     sure_ = (sure_ && hears_enough) || hearing.known == hearing.members ||
             (hearing.vouched && hearing.heard >= half) || (was_sure_ && hearing.unbroken >= half);
     was_sure_ |= sure_;
-    if (hearing.misses_one) sure_ = was_sure_ = false;
+    roll_ = std::max(roll_, hearing.roll);
+    if (hearing.are_listed && roll_ >= hearing.members) roll_ = kWholeRoll;
+    const bool falls_short = site_gives_orders && hearing.are_listed && roll_ != kWholeRoll;
+    if (hearing.misses_one || falls_short) sure_ = was_sure_ = false;
     must_hear_ =
         sure_ || predates_orders_ ? std::min(half, std::max(promised, hearing.heard)) : half;
   }
@@ -48,12 +59,14 @@ class Certainty {
   // It started before its site gave orders, and has kept its promise since.
   [[nodiscard]] bool predates_orders() const { return predates_orders_; }
   [[nodiscard]] std::uint32_t must_hear() const { return must_hear_; }
+  [[nodiscard]] std::uint32_t roll() const { return roll_; }
 
  private:
   bool sure_ = false;
   bool was_sure_ = false;
   bool predates_orders_;
   std::uint32_t must_hear_ = 1;
+  std::uint32_t roll_ = 1;
 };
 
 }  // namespace leash::relay

@@ -77,7 +77,7 @@ void Members::add_forgotten(const std::string& name) {
 
 void Members::on_listing(const wire::Listing& listing) {
   if (static_cast<std::size_t>(listing.seeds_size()) > wire::kMaxRelays) return;
-  if (listing_ && listing_->seeds().empty()) return;
+  if (are_listed()) return;
   listing_ = listing;
   find_strangers();
 }
@@ -152,8 +152,9 @@ std::string Members::name_at(const std::string& host) const {
   return others_.contains(host) || is_retired(host) ? host : "";
 }
 
-std::set<std::string> Members::strangers_in(const wire::Listing& listing) const {
-  std::set<std::string> unlisted;
+// `unlisted` are relays that the listing may stand for, besides the other members.
+std::set<std::string> Members::strangers_in(const wire::Listing& listing,
+                                            std::set<std::string> unlisted) const {
   for (const std::string& name : std::views::keys(others_)) unlisted.insert(name);
   std::set<std::string> hosts;
   for (const wire::Listing::Seed& seed : listing.seeds()) hosts.insert(seed.host());
@@ -168,8 +169,25 @@ std::set<std::string> Members::strangers_in(const wire::Listing& listing) const 
   return hosts;
 }
 
+// One DNS name may stand for all relays, each with an address of either family.
+std::set<std::string> Members::strangers_under_names(const wire::Listing& listing) const {
+  std::map<std::pair<std::string, bool>, wire::Listing> families;
+  for (const wire::Listing::Seed& seed : listing.seeds()) {
+    if (seed.address().empty() || is_retired(seed.host())) continue;
+    wire::Listing& family = families[{seed.host(), seed.address().starts_with('[')}];
+    (*family.add_seeds() = seed).set_host(seed.address());
+  }
+  std::set<std::string> strangers;
+  for (const wire::Listing& family : std::views::values(families))
+    strangers.merge(strangers_in(family, {own_name_}));
+  return strangers;
+}
+
 void Members::find_strangers() {
-  strangers_ = strangers_in(listing_.value_or(wire::Listing()));
+  const wire::Listing listing = listing_.value_or(wire::Listing());
+  strangers_ = strangers_in(listing, {});
+  // A lone relay's name may have an address on each of its networks.
+  if (!others_.empty()) strangers_.merge(strangers_under_names(listing));
   if (listing_ && strangers_.empty()) listing_->Clear();
   for (const auto& [name, member] : known_) {
     if (member.is_forgotten() && !is_retired(name)) strangers_.insert(name);

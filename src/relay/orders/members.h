@@ -48,6 +48,8 @@ class Members {
   [[nodiscard]] std::size_t size() const { return others_.size() + 1; }
   // Relays that only robots or servers know of, by name or address. Each may have orders.
   [[nodiscard]] const std::set<std::string>& strangers() const { return strangers_; }
+  // Some server's list has had no strangers.
+  [[nodiscard]] bool are_listed() const { return listing_ && listing_->seeds().empty(); }
   [[nodiscard]] bool is_retired(const std::string& name) const;
   // With this relay's own.
   [[nodiscard]] std::set<std::string> names() const;
@@ -83,7 +85,9 @@ class Members {
   void add_unmet_relays();
   [[nodiscard]] bool leads_to_another(const std::string& host) const;
   [[nodiscard]] std::string name_at(const std::string& host) const;
-  [[nodiscard]] std::set<std::string> strangers_in(const wire::Listing& listing) const;
+  [[nodiscard]] std::set<std::string> strangers_in(const wire::Listing& listing,
+                                                   std::set<std::string> unlisted) const;
+  [[nodiscard]] std::set<std::string> strangers_under_names(const wire::Listing& listing) const;
   void find_strangers();
   void count();
 

@@ -197,6 +197,8 @@ wire::OrderMark Replica::mark() const {
     mark.set_was_sure(certainty_.was_sure() && certainty_.sure() == is_sure());
   if (promised_ != kUnbound) mark.set_must_hear(promised_);
   if (gives_orders()) mark.set_members(members_news_.order_news().members().digest());
+  if (gives_orders() && is_sure() && certainty_.roll() != kWholeRoll)
+    mark.set_roll(certainty_.roll());
   mark.set_saved(settled_);
   mark.set_history(history_.digest());
   return mark;
@@ -366,7 +368,7 @@ void Replica::on_server_heard(Instant now, const OrderParty& server) {
 
 void Replica::on_listing(Instant now, const wire::Listing& listing) {
   members_.on_listing(listing);
-  if (misses_a_relay()) review(now);
+  if (misses_a_relay() || certainty_.roll() != kWholeRoll) review(now);
 }
 
 void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& news) {
@@ -448,7 +450,8 @@ Hearing Replica::count_echoes(Instant now) {
   const auto counts = [&](const std::string& name) {
     return members_.others().contains(name) && !members_.is_retired(name);
   };
-  Hearing hearing{.misses_one = misses_a_relay()};
+  Hearing hearing{.misses_one = misses_a_relay(), .are_listed = members_.are_listed()};
+  std::uint32_t ever_heard = 1;
   hearing.members += std::ranges::count_if(std::views::keys(members_.others()), counts);
   for (auto& [name, peer] : peers_) {
     if (peer.newest.sent > peer.counted.sent && version_of(peer.newest.mark.digest()) &&
@@ -456,7 +459,9 @@ Hearing Replica::count_echoes(Instant now) {
       peer.counted = peer.newest;
       has_peers_list_ = true;
     }
-    if (peer.counted.sent <= now - kEchoLasts || !counts(name)) continue;
+    if (peer.counted.sent == Instant::min() || !counts(name)) continue;
+    hearing.roll = std::max(hearing.roll, ++ever_heard);
+    if (peer.counted.sent <= now - kEchoLasts) continue;
     ++hearing.heard;
     const wire::OrderMark& theirs = peer.counted.mark;
     if (theirs.members() != 0 && theirs.members() != peer.members_taken &&
@@ -466,7 +471,9 @@ Hearing Replica::count_echoes(Instant now) {
     ++hearing.known;
     hearing.unbroken += theirs.was_sure() ? 1 : 0;
     // The earlier release's word is good enough for a relay that has just run that release itself.
-    hearing.vouched |= theirs.sure() && (theirs.has_was_sure() ? theirs.was_sure() : is_upgraded_);
+    if (!theirs.sure() || !(theirs.has_was_sure() ? theirs.was_sure() : is_upgraded_)) continue;
+    hearing.vouched = true;
+    hearing.roll = std::max(hearing.roll, theirs.roll() == 0 ? kWholeRoll : theirs.roll());
   }
   return hearing;
 }

@@ -66,9 +66,6 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
     legs.push_back({.linear_m_s = std::abs(next - last) / to_seconds(given)});
     last = waypoints.emplace_back(next);
   }
-  const std::optional beyond_rad =
-      slip != nullptr ? beyond_lock(waypoints, to_seconds(given), fit.turning()) : std::nullopt;
-  if (beyond_rad) slip->add(*beyond_rad);
   const double times = TRY(fit.slowing(legs, given));
   if (stops_out_of_reach(waypoints, to_seconds(given), fit.turning()) &&
       !wire::says_done(output.named())) {
@@ -81,6 +78,15 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
       !turn) {
     return fail("the path {}", turn.error().message);
   }
+  // Only now, since a path that is dropped must not start the count anew. Noise can make a path
+  // seem to stop, and that frees no robot which is lost, nor hides that it is getting lost.
+  const bool is_noisy = fit.turning().min_radius_m > 0 && noise_hides_pace(waypoints);
+  const std::optional beyond_rad =
+      slip != nullptr
+          ? beyond_lock(waypoints, to_seconds(given), fit.turning(),
+                        (slip->is_lost() || is_noisy) && !wire::says_done(output.named()))
+          : std::nullopt;
+  if (beyond_rad) slip->add(*beyond_rad, is_noisy);
   if (beyond_rad && slip->is_lost()) {
     return fail("the path turns away faster than a min_turn_radius_m of {:g} can follow",
                 fit.turning().min_radius_m);

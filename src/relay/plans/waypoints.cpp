@@ -205,18 +205,31 @@ Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turni
   return {(std::abs(first) + std::abs(second)) / (2 * half_s), turn / half_s};
 }
 
-std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s,
-                                  Turning turning) {
+std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s, Turning turning,
+                                  bool even_if_it_stops) {
   if (turning.min_radius_m == 0) return std::nullopt;
   const double rough_m = roughness_m(waypoints);
-  const Place aim =
-      place_at(waypoints, std::min(kAheadS / apart_s, static_cast<double>(waypoints.size())));
-  if (std::abs(aim) < kStillM || stops_within(waypoints, apart_s, rough_m, turning.min_radius_m))
+  // Far enough for its bearing to stand out from the noise.
+  constexpr double kAimInRoughness = 4;
+  const auto all = static_cast<double>(waypoints.size());
+  double legs = std::min(kAheadS / apart_s, all);
+  while (legs < all && std::abs(place_at(waypoints, legs)) < kAimInRoughness * rough_m)
+    legs = std::min(legs + 1, all);
+  const Place aim = place_at(waypoints, legs);
+  if (std::abs(aim) < kStillM ||
+      (!even_if_it_stops && stops_within(waypoints, apart_s, rough_m, turning.min_radius_m)))
     return std::nullopt;
   const double lock_rad = std::asin(std::min(1.0, std::abs(aim) / (2 * turning.min_radius_m)));
-  const double noise_rad = noise_of(waypoints, rough_m) / 4 / std::abs(aim);
+  const double noise_rad = noise_of(waypoints, rough_m) / 16 / std::abs(aim);
   const double bearing = std::arg(aim);
   return std::copysign(std::max(0.0, std::abs(bearing) - lock_rad - noise_rad), bearing);
+}
+
+bool noise_hides_pace(std::span<const Place> waypoints) {
+  const double rough_m = roughness_m(waypoints);
+  const double end_m = std::abs(waypoints.back());
+  return waypoints.size() >= kLeastToSmooth && rough_m >= kMostNoiseM && end_m >= rough_m / 2 &&
+         end_m <= noise_of(waypoints, rough_m);
 }
 
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning) {

@@ -37,8 +37,12 @@ Steering bend_of(std::span<const Place> waypoints, double apart_s, Turning turni
 
 // The angle by which the path leads further left, or if negative right, than a steered base's
 // tightest turn. Zero if it does not. None if the path stays or stops, or the base is not steered.
-std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s,
-                                  Turning turning);
+std::optional<double> beyond_lock(std::span<const Place> waypoints, double apart_s, Turning turning,
+                                  bool even_if_it_stops);
+
+// Whether the path leads somewhere, but with so much noise that it seems to stop even if it goes
+// on.
+bool noise_hides_pace(std::span<const Place> waypoints);
 
 // Whether the path stops beside or behind a steered base, which pursue() then brings no nearer.
 bool stops_out_of_reach(std::span<const Place> waypoints, double apart_s, Turning turning);

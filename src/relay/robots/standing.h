@@ -4,6 +4,8 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <map>
+#include <string>
+#include <utility>
 
 #include "relay/doubling.h"
 #include "relay/robots/account.h"
@@ -26,6 +28,15 @@ struct Standing {
     charges.clear();
     late_calls = 0;
     lost = hung = answered = false;
+  }
+  // Each boot numbers its tasks from 1, so only the words tell a new task from the one whose path
+  // was lost. Once the boot has driven, the count is of its own paths.
+  void on_telemetry(std::uint64_t boot, const wire::Telemetry& telemetry) {
+    if (telemetry.instruction().empty()) return;
+    const bool is_new_boot = std::exchange(task_boot, boot) != boot;
+    if (task == telemetry.instruction()) return;
+    task = telemetry.instruction();
+    if (is_new_boot && telemetry.driven_mm() == 0) versions.forget_paths();
   }
   // Its heartbeat has shown whether its last plan drove.
   void on_plan_drove(Instant now) {
@@ -57,6 +68,8 @@ struct Standing {
   bool answered = false;                    // The model has answered that instruction.
   std::map<std::uint32_t, Instant> lacked;  // When a frame last lacked those Inputs::sensors.
   Doubling boots;
+  std::string task;             // As its telemetry last gave it,
+  std::uint64_t task_boot = 0;  // in this boot.
 };
 
 }  // namespace leash::relay

@@ -46,17 +46,30 @@ class Versions {
 
   [[nodiscard]] bool fails(const std::string& name) const { return of(name).breaker.out(); }
 
+  // For that version's next path. The robot is where the last version's paths have left it, so the
+  // count goes on from theirs, unless this version's own path is lost.
+  Slip& slip_for(const std::string& name) {
+    const Slip last = of(last_planner_).slip;
+    Slip& slip = (*this)[name].slip;
+    if (!slip.is_lost()) slip = last;
+    return slip;
+  }
+
+  void on_plan_sent(const std::string& name) { last_planner_ = name; }
+
+  void forget_paths() {
+    for (Version& version : known_) version.slip = {};
+  }
+
   void forgive() {
-    for (Version& version : known_) {
-      version.breaker.forgive();
-      version.slip = {};
-    }
+    for (Version& version : known_) version.breaker.forgive();
   }
 
  private:
   static constexpr std::size_t kRemembered = 8;
 
   std::vector<Version> known_;
+  std::string last_planner_;
 };
 
 }  // namespace leash::relay

@@ -7,11 +7,11 @@
 #include "ros/dds/domain.h"
 #include "ros/dds/introducer.h"
 #include "ros/dds/packet.h"
+#include "ros/dds/qos.h"
 
 namespace leash::ros {
 namespace {
 
-using Qos = std::unique_ptr<dds_qos_t, decltype(&dds_delete_qos)>;
 using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>;
 using Offer =
     std::unique_ptr<dds_builtintopic_endpoint_t, decltype(&dds_builtintopic_free_endpoint)>;
@@ -26,27 +26,8 @@ dds_entity_t open_topic(dds_entity_t participant, const std::string& name, Messa
       name);
 }
 
-Qos make_qos(MessageType type, QosLevel delivery, int depth) {
-  Qos qos(dds_create_qos(), dds_delete_qos);
-  const std::string hash = fmt::format("typehash=RIHS01_{};", type.sha256);
-  dds_qset_userdata(qos.get(), hash.data(), hash.size());
-  dds_qset_history(qos.get(), DDS_HISTORY_KEEP_LAST, depth);
-  const bool reliable = delivery != QosLevel::kBestEffort;
-  dds_qset_reliability(qos.get(), reliable ? DDS_RELIABILITY_RELIABLE : DDS_RELIABILITY_BEST_EFFORT,
-                       0);
-  if (delivery == QosLevel::kLatched)
-    dds_qset_durability(qos.get(), DDS_DURABILITY_TRANSIENT_LOCAL);
-  return qos;
-}
-
 Offer offer_of(dds_entity_t reader, dds_instance_handle_t publisher) {
   return {dds_get_matched_publication_data(reader, publisher), dds_builtintopic_free_endpoint};
-}
-
-// A GUID starts with its maker's number.
-bool is_on_cyclone(PublisherId id) {
-  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof id>>(id);
-  return bytes[0] == 0x01 && bytes[1] == 0x10;
 }
 
 }  // namespace

@@ -20,6 +20,7 @@
 #include "ros/dds/arrivals.h"
 #include "ros/dds/local_stamps.h"
 #include "ros/dds/origin.h"
+#include "ros/dds/parameter.h"
 #include "ros/dds/reach.h"
 #include "ros/dds/sockets.h"
 #include "ros/dds/types.h"
@@ -82,6 +83,11 @@ class Participant {
 
   [[nodiscard]] TopicWriter open_writer(const std::string& topic, MessageType type,
                                         WriterQos offer);
+
+  [[nodiscard]] RemoteParameter open_parameter(const std::string& node,
+                                               const std::string& name) const {
+    return {handle_, node, name};
+  }
 
   // A message is valid during the call.
   template <typename Message>

@@ -26,6 +26,14 @@ inline PublisherId node_of(PublisherId id) {
   return std::bit_cast<PublisherId>(std::array{bytes[0], bytes[1], bytes[2], 0U});
 }
 
+// A GUID starts with its maker's number.
+inline int maker_of(PublisherId id) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof id>>(id);
+  return bytes[0] << 8 | bytes[1];
+}
+inline bool is_on_cyclone(PublisherId id) { return maker_of(id) == 0x0110; }
+inline bool is_on_fast_dds(PublisherId id) { return maker_of(id) == 0x010f; }
+
 inline std::string to_hex(PublisherId id) {
   return fmt::format("{:02x}",
                      fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof id>>(id), ""));

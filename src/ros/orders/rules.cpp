@@ -316,7 +316,9 @@ bool Rules::on_level(Instant now, const Origin& origin, Effect effect, Word word
     set_->impose(own, in_force);
   }
   return !is_news || std::ranges::none_of(set_->all(), [&](const orders::Restraint& one) {
-    return one.key.effect == effect && static_cast<Word>(one.terms.um_s) < word;
+    const bool is_of_topic =
+        one.key.source == Source::kSoftware || one.key.source == Source::kOtherComputer;
+    return is_of_topic && one.key.effect == effect && static_cast<Word>(one.terms.um_s) < word;
   });
 }
 

@@ -11,5 +11,5 @@ FLEET = """warmup_s = 15
 duration_s = 30
 robots = {count = 20, frame_kb = 1}
 servers = {count = 3, runs_at_once = 4, slots = %d}"""
-worst = min(report["metres"] for report in reports(FLEET % (4 if CONTROL else 16), range(1, 25)))
+worst = min(report["metres"] for report in reports(FLEET % (4 if CONTROL else 16), range(1, 97)))
 expect_share(worst / metres(FLEET % 4), 0.8, "the metres with the right slots")

@@ -721,6 +721,22 @@ TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {
   EXPECT_GT(uncounted_m() - before, -3);
 }
 
+TEST_F(Cluster, WhatWaitedThroughARelaysPauseIsNoNewsOfARobot) {
+  start(3, 12, 1500ms);
+  Relay& paused = steering();
+  const Instant began = board_.now();
+  for (Relay& relay : relays_) relay.port.unplug();
+  paused.port.hold_until(began + 4s + 1ms);
+  board_.run_for(150ms);
+  for (rig::TestRobot& robot : robots_) robot.port.unplug();  // A full socket takes no more.
+  board_.run_for(3850ms);
+  paused.port.plug(paused.logic);
+  board_.run_for(2ms);
+  const relay::View view = paused.logic.view(board_.now());
+  ASSERT_EQ(view.robots.size(), 3);
+  for (const relay::RobotView& robot : view.robots) EXPECT_LT(robot.heard, began + 500ms);
+}
+
 TEST_F(Cluster, WorkBeforeARelaysFirstSampleOfARobotIsCounted) {
   start(1, 12, 1500ms);
   add_robot(1500ms);
@@ -732,6 +748,22 @@ TEST_F(Cluster, WorkBeforeARelaysFirstSampleOfARobotIsCounted) {
     metres += static_cast<double>(robot.pilot().tally().driven_um) / 1e6;
   }
   EXPECT_NEAR(status["versions"][0]["metres"].get<double>(), metres, 0.01);
+}
+
+TEST_F(Cluster, DISABLED_AChangeOfRelayLosesNoWorkOfAVersion) {
+  start(3, 12, 1500ms);
+  for (int pause = 0; pause < 4; ++pause) {
+    board_.run_for(Sampler::kPeriod / 2);
+    steering().port.hold_until(board_.now() + 500ms);
+    status_after(10s);
+  }
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "");
+  const Json status = status_after(6s);
+  double metres = 0;
+  for (rig::TestRobot& robot : robots_) {
+    metres += static_cast<double>(robot.pilot().tally().driven_um) / 1e6;
+  }
+  EXPECT_NEAR(status["versions"][0]["metres"].get<double>(), metres, 0.05);
 }
 
 TEST_F(Cluster, ABusyRobotsTimelineHoldsHalfAMinute) {

@@ -99,11 +99,13 @@ def test_a_frozen_or_torn_raw_picture_drives_nobody(site, fault, words):
 
 def test_quality_falls_to_its_bound_while_the_radio_is_short_and_then_rises(site):
     def quality_is(quality):
+        """Of the first robot's newest picture. The other's quality falls and rises on its own."""
         Image.new("RGB", (8, 8)).save(like := io.BytesIO(), "JPEG", quality=quality)
-        sent = Image.open(io.BytesIO(seen[-1]["observation/image"][0]))
+        last = [one for one in seen if one["observation/state"].flat[5] == robot.number][-1]
+        sent = Image.open(io.BytesIO(last["observation/image"][0]))
         return sent.quantization == Image.open(like).quantization
 
-    seen = watch(site, AS_JPEG)
+    seen = watch(site, AS_JPEG + NUMBERED)
     pixels = "[pixels]\nwidth = 280\nleast_quality = 72"
     robot, other = (site.robot(setup=SENSOR, rest=pixels).drives() for _ in range(2))
     assert Image.open(io.BytesIO(seen[-1]["observation/image"][0])).size == (280, 210)

@@ -29,6 +29,7 @@ def test_a_robot_drives_on_what_it_writes_and_nothing_outlives_it(site):
                        "box/robot-2.toml", 1.5, 0)
     assert robot.wait(200) == 0 and "arrived" in site.said("robot")
     assert "is intact" in site.leash("log", "verify", "box/archive/robot-2").stdout
+    assert "unfinished" not in site.leash("status", address).stdout
     page = site.said(sandbox.name).partition("live at http://")[2].partition("/")[0]
     assert get(page, "/", 60)[0] == 200
     orders = site.leash("order", "list", "--relay", address, "--key", "box/operator.key")
@@ -71,6 +72,35 @@ def test_a_run_that_is_refused_writes_no_config(site):
             refused = site.leash("sandbox", "box", flag, value)
             assert refused.returncode == 2 and why in refused.stderr
             assert not list((site.folder / "box").glob("r*.toml"))
+
+
+def test_nor_does_a_taken_port_of_any_node_or_a_wrong_setting_of_a_robot_change_one(site):
+    def configs():
+        return {file: file.read_text() for file in (site.folder / "box").glob("*.toml")}
+
+    address = f"127.0.0.1:{free_port()}"
+    flags = "--address", address, "--model", Kserve(slow(0.03, steady(0.5))).url
+    for setting in 'keeper.serial="/dev/null"', "limits.max_speed=0.3":
+        sandbox = start(site, *flags, "--set", f"robot.{setting}")
+        sandbox.terminate()
+        assert sandbox.wait(60) == 0
+    before = configs()
+    with (socket.create_server(("127.0.0.1", free_port())) as tcp,
+          socket.socket(type=socket.SOCK_DGRAM) as udp):
+        udp.bind(("127.0.0.1", free_port()))
+        for flag, value, why in (("--archive", "%s:%d" % tcp.getsockname(), "with --archive"),
+                                 ("--archive", address, "with --archive"),
+                                 ("--set", 'server.http="%s:%d"' % tcp.getsockname(), "in use"),
+                                 ("--set", 'relay.listen="%s:%d"' % udp.getsockname(), "in use"),
+                                 ("--set", "robot.limits.max_sped=0.3", "max_sped"),
+                                 ("--set", "robot.keeper.baud=-1", "baud"),
+                                 ("--set", "robot.ros.domain_id=-1", "domain_id")):
+            refused = site.spawn(name := f"refused-{len(site.started)}", LEASH, "sandbox", "box",
+                                 *flags, flag, value)
+            assert refused.wait(30) == 2 and why in site.said(name)
+            assert configs() == before
+    start(site, *flags, "--set", "robot.ros.domain_id=7",
+          "--set", "robot.limits.base_timeout_ms=40")
 
 
 def test_under_nohup_it_outlasts_a_hang_up_and_its_configs_take_the_manuals_tables(site):

@@ -176,6 +176,7 @@ def test_a_hold_stands_if_the_archive_has_its_givers_later_revocation_first(site
     site.archive()
     serve(site)
     assert says(site, "relay-0", "Install the newest keyring")
+    assert wait_for(lambda: "nav/1" in site.status().stdout, 30)  # A lift needs a server's list.
     desk("lift", desk.give("limit", 0.3, "--all"))
     assert len(desk.ids()) == 1
 

@@ -135,18 +135,39 @@ def test_a_steered_base_stops_beside_a_goal_that_it_cannot_reach_and_status_says
     assert beside.metres() < 1 and past.metres() == 0
 
 
-def test_a_steered_base_stops_on_a_tight_curve_that_noise_hides_and_status_says_why(site):
-    random = np.random.default_rng(1)
+def round_a_tight_circle(site, version="nav-7"):
+    """Serves noisy waypoints on a circle of 1.5 m. Returns the places that the model has seen."""
+    random, places = np.random.default_rng(1), []
 
     def policy(inputs):
         time.sleep(0.1)
         x, y, yaw = inputs["observation/state"][:3]
+        places.append(complex(x, y))
         out, times = complex(x, y) - 1.5j, np.arange(1, 9) / 10
         radius = 1.5 + (abs(out) - 1.5) * (1 - times)
         path = (out / abs(out) * radius * np.exp(0.4j * times / 1.5) - out) * np.exp(-1j * yaw)
         return {"actions": np.stack([path.real, path.imag], 1) + random.normal(0, 0.005, (8, 2))}
 
-    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=4)
+    site.server(Kserve(policy, version).url, SMALL + 'output.kind = "waypoints"\n', slots=4)
+    return places
+
+
+def off_the_circle(robot):
+    return max(abs(complex(*tick[3:5]) - 1.5j) for tick in robot.ticks()) - 1.5
+
+
+def test_a_steered_base_stops_on_a_tight_curve_that_noise_hides_and_status_says_why(site):
+    round_a_tight_circle(site)
     robot = site.robot(limits="min_turn_radius_m = 3").drives(0.2)
     assert wait_for(lambda: "turns away faster" in site.status().stdout, 30)
-    assert max(abs(complex(*tick[3:5]) - 1.5j) for tick in robot.ticks()) < 1.5 + 0.35
+    assert off_the_circle(robot) < 0.35
+
+
+def test_nor_does_its_fallback_lead_it_further_off_that_curve(site):
+    round_a_tight_circle(site, "nav-8")
+    seen = round_a_tight_circle(site)
+    assert wait_for(lambda: "nav-8" in site.status().stdout, 30)
+    pins = 'model_version = "nav-8"\nfallback_version = "nav-7"'
+    robot = site.robot(limits="min_turn_radius_m = 3", top=pins).drives(0.2)
+    assert wait_for(lambda: len(seen) > 4 and seen[-1] == seen[-4] != 0, 60)
+    assert off_the_circle(robot) < 0.35

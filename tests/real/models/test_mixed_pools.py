@@ -45,3 +45,20 @@ def test_own_servers_that_take_no_goals_stand_in_for_no_replica(site):
     assert wait_for(lambda: wanted() == 0, 20)
     robot.do("robot.set_task('go there', goal_image=jpeg)")
     assert wait_for(lambda: wanted() >= 1, 20)
+
+
+def test_nor_does_an_own_server_that_fails_every_robot(site):
+    def policy(inputs):
+        time.sleep(0.1)
+        return (500, "no") if broken and inputs["prompt"][0] == b"go" else {"actions": steady(0.5)}
+
+    def wanted():
+        return sum(value for name, value in metrics(page).items() if "elastic_slots_wanted" in name)
+
+    broken = False
+    site.server(Kserve(policy).url, slots=8)
+    site.robot("go").drives()
+    page = site.watch()
+    assert wait_for(lambda: wanted() == 0, 20)
+    broken = True
+    assert wait_for(lambda: wanted() >= 1, 20)

@@ -2,7 +2,7 @@
 import json
 import shutil
 
-from rig import get, wait_for
+from rig import get, now, wait_for
 from rig.orders import Desk, serve
 
 LATE_CAMERA = """
@@ -26,6 +26,34 @@ def test_a_late_camera_takes_a_robot_no_deeper_into_a_held_area(site):
     robot = site.robot(setup=LATE_CAMERA).drives()
     assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0"), 30)
     assert 1 < robot.do("x") < 1.8
+
+
+def test_a_restart_frees_no_robot_that_is_held_with_a_frozen_position(site):
+    frozen = with_state("[0, 0, yaw, v, w, number]")
+    Desk(site).give("hold", "--area=2,-5,50,5")
+    serve(site, m_s=1.0)
+    robot = site.robot(setup=frozen).drives()
+    assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0 and x > 1.5"), 60)
+    robot.exit()
+    restarted = now()
+    robot.start(setup=frozen)
+    assert wait_for(lambda: len(robot.ticks(restarted)) > 200, 60)
+    assert robot.metres(restarted) == 0
+    assert "its position was frozen before the restart" in robot.said()
+    robot.do(with_state("[x - 5, y, yaw, v, w, number]"))
+    robot.drives()
+
+
+def test_nor_does_a_kill_as_it_drives(site):
+    frozen = with_state("[0, 0, yaw, v, w, number]")
+    Desk(site).give("hold", "--area=100,-5,150,5")
+    serve(site, m_s=1.0)
+    robot = site.robot(setup=frozen).drives(2)
+    assert wait_for((robot.log / "frozen_position").exists, 20)
+    assert robot.do("x") < 90
+    robot.kill()
+    robot.start(setup=frozen)
+    assert wait_for(lambda: "its position was frozen before the restart" in robot.said(), 30)
 
 
 def test_an_area_counts_the_robots_that_it_binds_and_a_lost_one_has_no_place(site):

@@ -1,6 +1,7 @@
 """Orders that miss a site of their region, and what brings them there."""
 import shutil
 import time
+import tomllib
 
 import pytest
 
@@ -79,15 +80,95 @@ def test_a_restored_master_makes_no_other_site_join_again(office):
     assert "joins" not in office.issue("desk")
 
 
-def test_a_restored_master_still_knows_that_a_site_had_left(office):
-    leeds = office.hub.folder / "region/leeds.toml"
+@pytest.mark.parametrize("restored", ["leeds.toml", "leeds.toml.issued"])
+def test_a_master_or_note_that_is_restored_does_not_hide_that_a_site_had_left(office, restored):
+    file = office.hub.folder / "region" / restored
     inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "york.toml"
-    backup = leeds.read_bytes()
+    backup = file.read_bytes()
     inside.rename(outside)
     office.issue("desk")
-    leeds.write_bytes(backup)
+    file.write_bytes(backup)
     outside.rename(inside)
     assert "york joins the region" in office.issue("desk")
+
+
+def test_a_master_that_is_newer_than_its_note_keeps_a_site_that_has_joined(office):
+    note = office.hub.folder / "region/leeds.toml.issued"
+    backup = note.read_bytes()
+    office.plan("hull")
+    note.write_bytes(backup)
+    office.keys("issue", "region/leeds.toml", "spare", "--role", "robot")
+    office.install("leeds")
+    missed = office.run("hold", "--all", "--why", "recall")
+    assert missed.returncode == 5 and "hull" in missed.stderr
+
+
+def test_a_returning_site_joins_although_its_keyring_could_not_be_written_at_first(office):
+    inside = office.hub.folder / "region/york.toml"
+    outside = inside.rename(office.hub.folder / ("y" * 245))  # Its draft's name is too long.
+    office.issue("desk")
+    inside.symlink_to(outside)
+    assert "cannot write it" in office.hub.leash("keys", "issue", "region", "desk").stderr
+    outside.replace(inside)
+    assert "york joins the region" in office.issue("desk")
+
+
+def test_a_renamed_site_joins_only_if_it_was_away(office):
+    inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "york.toml"
+    assert "joins" not in office.keys("site", inside, "--name", "ebor")
+    inside.rename(outside)
+    office.issue("desk")
+    outside.rename(inside)
+    assert "jorvik joins the region" in office.keys("site", inside, "--name", "jorvik")
+
+
+def test_a_namesake_that_is_renamed_joins(office, make_site):
+    newcomer = office.hub.folder / "region/north.toml"
+    shutil.copy(Office(make_site, york=1).hub.folder / "region/york.toml", newcomer)
+    assert "north joins the region" in office.keys("site", newcomer, "--name", "north")
+
+
+def test_a_newcomer_that_takes_a_removed_sites_name_holds_its_robots(office, make_site):
+    office.give("hold", "--all")
+    kill(*office["york"].relays)
+    elsewhere = Office(make_site, york=1)
+    office.sites["york"] = elsewhere["york"]
+    robot = office["york"].robot().drives()
+    shutil.copy(elsewhere.hub.folder / "region/york.toml", office.hub.folder / "region")
+    office.issue("desk")
+    office.install("york"), office.install("leeds")
+    assert wait_for(lambda: robot.do("robot.state().name") == "HELD", 20)
+    for order in office.in_force():
+        office("lift", order)
+    robot.drives()
+
+
+def test_an_old_key_does_not_take_a_removed_site_for_its_namesake(office):
+    shutil.copy(office.hub.folder / "desk.key", office.hub.folder / "old.key")
+    office.plan("york")
+    office.issue("desk")
+    office.install("leeds")
+    office.start("york")
+    missed = office("hold", "--all", "--why", "spill", key="old", exit=5)
+    assert "NOT reach york" in missed["problems"][0]
+    office.give("hold", "--all")
+
+
+def test_a_site_that_never_left_does_not_join_under_a_new_name_or_secret(office):
+    york = office.hub.folder / "region/york.toml"
+    backup = york.read_bytes()
+    said = office.keys("site", york, "--name", "ebor")
+    york.write_bytes(backup)
+    for name in "ebor", "leeds", "york":
+        said += office.keys("site", york, "--name", name)
+    for _ in range(4):
+        office.keys("rotate", york)
+        said += office.issue("desk")
+        office.keys("retire", york, "--force")
+        said += office.issue("desk")
+    assert "joins" not in said
+    office.install("york")
+    office.give("hold", "--all")
 
 
 def test_a_site_that_returns_holds_its_robots_and_a_new_one_confirms_orders(office):
@@ -164,10 +245,14 @@ def test_a_shared_server_that_restarts_brings_no_order_from_its_file(office):
     assert wait_for(lambda: office.in_force() == {limit: ["leeds", "york"]}, 20)
 
 
-def test_the_watcher_carries_a_hold_whose_givers_key_has_been_renewed(office):
+@pytest.mark.parametrize("was_lost", [False, True])
+def test_the_watcher_carries_a_hold_whose_givers_key_has_been_renewed(office, was_lost):
     hold = office.give_but_not_to("york", "hold", "--all")
+    if was_lost:
+        office.keys("revoke", "region", "desk")
     office.issue("desk")
-    office.keys("revoke", "region", "desk", "--keep-newest")
+    if not was_lost:
+        office.keys("revoke", "region", "desk", "--keep-newest")
     office.install("york")
     office.watch()
     assert office.in_force() == {hold: ["leeds", "york"]}
@@ -228,6 +313,29 @@ def test_two_sites_that_return_together_both_join(office):
     assert "york joins" in said and "hull joins" in said and "leeds joins" not in said
 
 
+@pytest.mark.parametrize("was_a_region", [False, True])
+def test_a_site_that_returns_refuses_keys_that_all_others_revoked_meanwhile(office, was_a_region):
+    office.plan("hull")
+    office.issue("desk", "night", "local")
+    inside, outside = office.hub.folder / "region/york.toml", office.hub.folder / "away/york.toml"
+    outside.parent.mkdir()
+    inside.rename(outside)
+    office.keys("revoke", "region", "night")
+    office.keys("revoke", "region/leeds.toml", "local")
+    office.issue("watcher")
+    office.keys("revoke", outside, "desk")
+    if was_a_region:
+        office.keys("issue", outside.parent, "own", "--role", "pool")
+    outside.rename(inside)
+    said = office.issue("watcher")
+    for name, keys in {"york": "desk night", "leeds": "local night", "hull": "night"}.items():
+        rows = map(str.split, office.keys("list", f"region/{name}.toml").splitlines())
+        assert [row[0] for row in rows if row[4:5] == ["revoked;"]] == keys.split()
+    office.install("york"), office.install("leeds")
+    assert not office("hold", "--all", "--why", "x", "--timeout", 1, key="night", exit=5)["id"]
+    assert "york now refuses" in said
+
+
 def test_a_repeat_names_a_pattern_that_fits_no_robot(office):
     hold = office.give("hold", "--robots", "robto-1")
     assert "robto-1" in office("repeat", hold, "--wait", exit=4)["problems"][0]
@@ -242,3 +350,88 @@ def test_a_relay_that_waits_keeps_no_lift_from_another_site(office):
     office["leeds"].lines[0].passes = lambda *_: time.sleep(0.005) or True
     office("lift", hold, "--timeout", 2, exit=5)
     assert wait_for(lambda: hold not in office["leeds"].status().stdout, 10)
+
+
+def away(office, name):
+    """Takes a site's keyring out of the region. Returns where it is, and what brings it back."""
+    inside = office.hub.folder / f"region/{name}.toml"
+    outside = office.hub.folder / f"away/{name}.toml"
+    outside.parent.mkdir()
+    inside.rename(outside)
+
+    def back():
+        outside.rename(inside)
+        return office.keys("site", inside)
+    return outside, back
+
+
+def entry(office, site, node):
+    nodes = tomllib.loads((office.hub.folder / f"region/{site}.toml").read_text())["nodes"]
+    return next(one for one in nodes if one["name"] == node)
+
+
+def test_a_site_that_returns_takes_a_renewal_as_such_though_a_newer_site_knows_of_none(office):
+    _, back = away(office, "york")
+    office.issue("desk")
+    office.keys("revoke", "region", "desk", "--keep-newest")
+    renewed = entry(office, "leeds", "desk")
+    office.plan("hull")
+    office.issue("desk")
+    back()
+    taken = entry(office, "york", "desk")
+    assert taken["revoked"] == renewed["revoked"] < taken["generation"]
+
+
+def test_a_site_that_returns_to_a_region_with_no_operator_takes_a_pools_revocation(make_site):
+    office = Office(make_site)
+    office.plan("leeds"), office.plan("york")
+    office.keys("issue", "region", "zone", "--role", "pool")
+    _, back = away(office, "york")
+    office.keys("revoke", "region", "zone")
+    office.keys("issue", "region", "zone-2", "--role", "pool")
+    assert "york now refuses the keys of zone" in back()
+    assert entry(office, "york", "zone")["revoked"] == entry(office, "leeds", "zone")["revoked"]
+
+
+def test_the_only_site_that_stayed_takes_no_revocation_from_one_that_returns(office):
+    york, back = away(office, "york")
+    office.issue("watcher")
+    office.keys("revoke", york, "desk")
+    office.keys("issue", york.parent, "own", "--role", "operator")
+    assert "leeds now refuses" not in back()
+
+
+def test_a_site_that_was_split_from_another_joins(office):
+    draft = office.hub.folder / "draft/hull.toml"
+    draft.parent.mkdir()
+    shutil.copy(office.hub.folder / "region/york.toml", draft)
+    office.keys("rotate", draft)
+    office.keys("retire", draft, "--force")
+    office.keys("site", draft, "--name", "hull")
+    shutil.copy(draft, office.hub.folder / "region")
+    assert "hull joins" in office.issue("desk")
+    assert "joins" not in office.issue("desk")
+
+
+def test_a_key_that_was_narrowed_while_a_site_was_away_stays_revoked_there(office):
+    _, back = away(office, "york")
+    office.issue("desk", "--site", "leeds")
+    office.keys("revoke", "region", "desk", "--keep-newest")
+    back()
+    taken = entry(office, "york", "desk")
+    assert taken["revoked"] >= taken["generation"]
+
+
+def test_sites_that_left_in_turn_return_to_a_keys_revocation_and_its_new_weight(office):
+    office.plan("hull")
+    office.keys("issue", "region", "zone", "--role", "pool")
+    inside = [office.hub.folder / f"region/{name}.toml" for name in ("hull", "york")]
+    for file in inside:
+        file.rename(office.hub.folder / file.name)
+        office.issue("desk")
+    office.keys("issue", "region", "zone", "--weight", 3)
+    office.keys("revoke", "region", "zone", "--keep-newest")
+    for file in inside:
+        (office.hub.folder / file.name).rename(file)
+    assert "weight 3" in office.keys("issue", "region", "zone")
+    assert entry(office, "hull", "zone")["revoked"] == entry(office, "leeds", "zone")["revoked"] > 0

@@ -11,14 +11,16 @@ from .site import SMALL
 
 
 class Office:
-    """`relays` gives each site's number of relays. The operators are `desk` and `watcher`."""
+    """`relays` gives each site's number of relays. With any, the operators are `desk` and
+    `watcher`."""
 
     def __init__(self, make_site, **relays):
         self.make_site, self.hub, self.sites = make_site, make_site(relays=0), {}
         (self.hub.folder / "region").mkdir()
         for name, count in relays.items():
             self.plan(name, count)
-        self.issue("desk", "watcher")
+        if relays:
+            self.issue("desk", "watcher")
         for name in relays:
             self.start(name)
 

@@ -79,6 +79,7 @@ class RecordingRobot:
         aim PLACE TICK US SPEED    pause there, on the next such tick at that speed or more
         await US                   wait for that pause to strike, this long at most
         fail                       lose the next command that is not zero
+        wedge US                   the driver is stuck, and then delivers the last that it was given
         quick                      one braking command below 0.8 m/s takes only 0.1 ms
         """
         self.process.stdin.write("".join(f"{order}\n" for order in orders).encode())

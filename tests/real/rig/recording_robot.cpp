@@ -102,6 +102,7 @@ class Base : public leash::DeadlineMotorBase {
  public:
   std::atomic<bool> lose_next = false;
   std::atomic<bool> quick_next = false;
+  std::atomic<Int> wedged_until = 0;
 
   Base() {
     sem_init(&handed_over_, 0, 0);
@@ -118,7 +119,7 @@ class Base : public leash::DeadlineMotorBase {
 
   bool at_rest() noexcept override {
     pause_if_aimed(kBeforeDecision, sent_before_, sent_);
-    return wheels(now()) == std::pair(0.0, 0.0);
+    return now() >= wedged_until && wheels(now()) == std::pair(0.0, 0.0);
   }
 
   void send(const leash::MotorCommand& command) noexcept override {
@@ -169,7 +170,7 @@ class Base : public leash::DeadlineMotorBase {
       }
       const Int takes = hand_min_ + dice() % (hand_max_ - hand_min_ + 1);
       const bool quick = sent_ < sent_before_ && sent_ < 800'000 && quick_next.exchange(false);
-      sleep_until(handed_at_ + (quick ? 100 : takes));
+      sleep_until(std::max(handed_at_ + (quick ? 100 : takes), wedged_until.load()));
       deliver();
     }
   }
@@ -196,6 +197,7 @@ void obey(const std::string& line, leash::Robot& robot, Base& base) {
   in >> number;
   const Int end = now() + number;
   if (word == "stop") robot.set_local_stop(number != 0);
+  if (word == "wedge") base.wedged_until = end;
   if (word == "pause") pause_process(number);
   if (word == "sleep") sleep_until(end);
   if (Int tick = 0, us = 0, speed = 0; word == "aim" && in >> tick >> us >> speed) {

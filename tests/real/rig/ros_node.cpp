@@ -3,6 +3,7 @@
 //   pub TOPIC bool|string|limit|battery RELIABLE LATCHED DEPTH LEASE_MS    say TOPIC VALUE repeat
 //   TOPIC HZ VALUE quiet TOPIC    match TOPIC    listen TOPIC LATCHED DEPTH    base STAMPED camera
 //   FILE    raw FILE (rows of 1280 RGB pixels, of which each image has 720)    set NAME VALUE
+//   parameters NODE (serves the knob cmd_vel_timeout)    base STAMPED NODE (on NODE/cmd_vel)
 // A string's VALUE is in hex. It prints "TIME KIND ...", on CLOCK_BOOTTIME, and exits cleanly at
 // the input's end.
 #include <time.h>
@@ -46,6 +47,15 @@ struct Qos {
 };
 using OnTwist = std::function<void(double v, double w, double stamp)>;
 using OnText = std::function<void(const string&)>;
+// A name with no slash in front is a service's, as DDS has it.
+string on_dds(const string& name) { return name[0] == '/' ? "rt" + name : name; }
+// As rclcpp does, it answers with no values if any name is unknown.
+size_t count_known(const std::vector<string>& names) {
+  print("asked .");
+  for (const string& name : names)
+    if (name != "cmd_vel_timeout") return 0;
+  return names.size();
+}
 
 #ifdef ON_FAST_DDS
 #include <fastcdr/Cdr.h>
@@ -85,6 +95,7 @@ struct Raw : fast::TopicDataType {
   void deleteData(void* s) override { delete &of(s); }
   bool getKey(void*, rtps::InstanceHandle_t*, bool) override { return false; }
 };
+thread_local rtps::WriteParams reply_to;
 struct Ear : fast::DataReaderListener {
   std::function<void(Cdr&)> decode;
   void on_data_available(fast::DataReader* r) override {
@@ -95,6 +106,7 @@ struct Ear : fast::DataReaderListener {
       FastBuffer b(s.data(), s.size());
       Cdr c(b, Cdr::DEFAULT_ENDIAN, Cdr::DDS_CDR);
       c.read_encapsulation();
+      reply_to.related_sample_identity(info.sample_identity);
       decode(c);
     }
   }
@@ -130,9 +142,11 @@ fast::Topic* topic(const string& name, const string& kind) {
       {"raw", "sensor_msgs::msg::dds_::Image_"},
       {"odom", "nav_msgs::msg::dds_::Odometry_"},
       {"twist", "geometry_msgs::msg::dds_::Twist_"},
-      {"stamped", "geometry_msgs::msg::dds_::TwistStamped_"}};
+      {"stamped", "geometry_msgs::msg::dds_::TwistStamped_"},
+      {"request", "rcl_interfaces::srv::dds_::GetParameters_Request_"},
+      {"reply", "rcl_interfaces::srv::dds_::GetParameters_Response_"}};
   fast::TypeSupport(new Raw(types.at(kind))).register_type(participant);
-  return participant->create_topic("rt" + name, types.at(kind), fast::TOPIC_QOS_DEFAULT);
+  return participant->create_topic(on_dds(name), types.at(kind), fast::TOPIC_QOS_DEFAULT);
 }
 template <class Q>
 Q make(Qos o) {
@@ -168,7 +182,8 @@ void send(Writer w, std::function<void(Cdr&)> encode) {
   c.serialize_encapsulation();
   encode(c);
   string s(b.getBuffer(), c.getSerializedDataLength());
-  w->write(&s);
+  rtps::WriteParams params = reply_to;
+  w->write(&s, params);
 }
 void header(Cdr& c, double t) {
   c << (int32_t)t << (uint32_t)((t - floor(t)) * 1e9) << string("frame");
@@ -238,6 +253,19 @@ void hear_twist(const string& name, bool stamped, OnTwist f) {
     f(a[0], a[5], s + ns / 1e9);
   });
 }
+void serve_parameters(const string& node) {
+  const Writer w = writer("rr" + node + "/get_parametersReply", "reply", {});
+  reader("rq" + node + "/get_parametersRequest", "request", {}, [w](Cdr& request) {
+    std::vector<string> names;
+    request >> names;
+    send(w, [count = uint32_t(count_known(names))](Cdr& c) {
+      c << count;
+      for (uint32_t i = 0; i < count; ++i)
+        c << uint8_t{3} << false << int64_t{0} << knobs.at("cmd_vel_timeout").load() << string()
+          << 0u << 0u << 0u << 0u << 0u;
+    });
+  });
+}
 #else
 #include <dds/dds.h>
 #include "messages.h"
@@ -265,8 +293,13 @@ dds_entity_t topic(const string& name, const string& kind) {
       {"raw", &sensor_msgs_msg_dds__Image__desc},
       {"odom", &nav_msgs_msg_dds__Odometry__desc},
       {"twist", &geometry_msgs_msg_dds__Twist__desc},
-      {"stamped", &geometry_msgs_msg_dds__TwistStamped__desc}};
-  return dds_create_topic(participant, types.at(kind), ("rt" + name).c_str(), nullptr, nullptr);
+      {"stamped", &geometry_msgs_msg_dds__TwistStamped__desc},
+      {"request", &rcl_interfaces_srv_dds__HeadedRequest_desc},
+      {"reply", &rcl_interfaces_srv_dds__HeadedResponse_desc}};
+  dds_topic_descriptor_t type = *types.at(kind);
+  if (kind == "request") type.m_typename = "rcl_interfaces::srv::dds_::GetParameters_Request_";
+  if (kind == "reply") type.m_typename = "rcl_interfaces::srv::dds_::GetParameters_Response_";
+  return dds_create_topic(participant, &type, on_dds(name).c_str(), nullptr, nullptr);
 }
 dds_qos_t* make(Qos o) {
   dds_qos_t* q = dds_create_qos();
@@ -358,6 +391,18 @@ void hear_twist(const string& name, bool stamped, OnTwist f) {
     f(t->linear.x, t->angular.z, stamped ? s->header.stamp.sec + s->header.stamp.nanosec / 1e9 : 0);
   });
 }
+void serve_parameters(const string& node) {
+  const Writer w = writer("rr" + node + "/get_parametersReply", "reply", {});
+  reader("rq" + node + "/get_parametersRequest", "request", {}, [w](void* m) {
+    const auto& [client, number, body] = *(rcl_interfaces_srv_dds__HeadedRequest*)m;
+    const uint32_t count = count_known(
+        std::vector<string>(body.names._buffer, body.names._buffer + body.names._length));
+    std::vector<rcl_interfaces_msg_dds__ParameterValue_> values(
+        count, {3, false, 0, knobs.at("cmd_vel_timeout"), (char*)""});
+    rcl_interfaces_srv_dds__HeadedResponse reply{client, number, {{count, count, values.data()}}};
+    dds_write(w, &reply);
+  });
+}
 #endif
 
 struct Publisher {
@@ -390,8 +435,9 @@ void say(Publisher& p, const string& value) {
 }
 
 int main() {
-  for (auto name : {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off",
-                    "backdate", "travels", "reads_stamps", "null_turn", "pose_variance"})
+  for (auto name :
+       {"image_delay", "image_lead", "odom_lead", "rolling", "camera_off", "odom_off", "backdate",
+        "travels", "reads_stamps", "null_turn", "pose_variance", "cmd_vel_timeout"})
     knobs[name] = 0;
   knobs["raw_rows"] = 720;
   start();
@@ -448,10 +494,12 @@ int main() {
       in >> o.latched >> o.depth;
       hear_text(name, o, [name](const string& s) { print("heard " + name + " " + s); });
     }
+    if (verb == "parameters") serve_parameters(name);
     if (verb == "base") {
+      in >> value;
       // Ideal wheels that keep to a command for 50 ms. Odometry's x is the time, unless it
       // `travels`.
-      hear_twist("/cmd_vel", name == "1", [](double v, double w, double stamp) {
+      hear_twist(value + "/cmd_vel", name == "1", [](double v, double w, double stamp) {
         told_v = v;
         told_w = w;
         told_at = now() - (knobs.at("reads_stamps") ? wall() - stamp : 0);

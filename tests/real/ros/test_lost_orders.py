@@ -8,6 +8,18 @@ from rig import now, wait_for
 from rig.ros import HOLD, LIMIT, RELEASE, RosRobot
 
 
+def limits(robot, node, speed):
+    """The node may find the bridge before the bridge finds it, and DDS drops what it says until
+    then. Gives the node."""
+    def is_heard():
+        node.say(LIMIT, speed)
+        return wait_for(lambda: robot.state().get("speed_limit") == speed, 2)
+
+    node.match(LIMIT)
+    assert wait_for(is_heard, 30), robot.said()
+    return node
+
+
 @pytest.mark.parametrize("pause_s, reliable, exits",
                          [(7, False, True), (4, False, False), (13, True, False)])
 def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, pause_s, reliable, exits):
@@ -15,7 +27,7 @@ def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, pause_s, re
     gives the bridge up."""
     robot = RosRobot(site)
     robot.stop_node(), robot.instruct()
-    node = robot.node().pub(LIMIT, reliable).match(LIMIT).say(LIMIT, 0.4)
+    node = limits(robot, robot.node().pub(LIMIT, reliable), 0.4)
     assert robot.drives()
     robot.bridge.send_signal(signal.SIGSTOP)
     sleep(pause_s)
@@ -37,7 +49,7 @@ def test_a_limit_that_dds_drops_counts_with_no_stop_topic(site, half):
     robot.instruct()
     speeds = []
     for _ in range(8):
-        node = robot.node().pub(LIMIT, reliable=False).match(LIMIT).say(LIMIT, 0.45)
+        node = limits(robot, robot.node().pub(LIMIT, reliable=False), 0.45)
         assert robot.drives(20, 0.35), robot.said()
         robot.bridge.send_signal(signal.SIGSTOP)
         node.say(LIMIT, 0.1).process.stdin.close()
@@ -73,7 +85,7 @@ def test_a_hold_that_is_latched_once_its_node_has_given_the_bridge_up_arrives(si
 def test_a_quiet_publishers_count_shows_whether_a_limit_was_missed(site, fast):
     robot = RosRobot(site, fast=fast)
     robot.stop_node(), robot.instruct()
-    node = robot.node().pub(HOLD).pub(LIMIT).match(LIMIT).say(LIMIT, 0.45)
+    node = limits(robot, robot.node().pub(HOLD).pub(LIMIT), 0.45)
     assert robot.drives(), robot.said()
     robot.bridge.send_signal(signal.SIGSTOP)
     sleep(1.5)  # No node notices this, so the bridge has to ask.
@@ -81,8 +93,9 @@ def test_a_quiet_publishers_count_shows_whether_a_limit_was_missed(site, fast):
     assert robot.drives(), robot.said()
 
     robot.stop()
+    before = len(node.of("said"))
     node.say(LIMIT, 0.1)
-    assert wait_for(lambda: len(node.of("said")) == 2, 10)
+    assert wait_for(lambda: len(node.of("said")) > before, 10)
     started = now()
     robot.start()
     robot.catch_up()

@@ -27,6 +27,12 @@ def cruises(robot):
     return speed
 
 
+def sleep_until_mid_tick(robot):
+    while (us := robot.tick_start(now_us()) + 70000 - now_us()) < 0:
+        pass  # The test itself was held up.
+    time.sleep(us / 1e6)
+
+
 def trials(wanted, trial, seconds=45):
     """The results of so many trials. One gives None if a bare timer saw the host stall in it."""
     results, end = [], time.monotonic() + seconds
@@ -67,7 +73,7 @@ def test_a_loss_a_stall_and_a_freeze_in_one_stop(site):
 
     def trial():
         top = cruises(robot)
-        time.sleep((robot.tick_start(now_us()) + 70000 - now_us()) / 1e6)
+        sleep_until_mid_tick(robot)
         began = now_us()
         robot.tell("fail", "sleep 20000", "stop 1", "sleep 40000",
                    f"aim {BEFORE_WRITE} {FALLING} 11000 0", "await 100000", "sleep 1000",
@@ -89,7 +95,7 @@ def test_an_uneven_link(site, fault):
 
     def trial():
         top = cruises(robot)
-        time.sleep((robot.tick_start(now_us()) + 70000 - now_us()) / 1e6)
+        sleep_until_mid_tick(robot)
         began = now_us()
         robot.tell(fault, "sleep 20000", "stop 1")
         time.sleep(0.55)

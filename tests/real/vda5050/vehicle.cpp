@@ -11,9 +11,16 @@
 namespace {
 
 struct Wheels final : leash::DeadlineMotorBase {
-  bool at_rest() noexcept override { return speed == 0; }
-  void send(const leash::MotorCommand& command) noexcept override { speed = command.linear_m_s; }
+  // After a stall no command comes until they have braked by themselves.
+  bool at_rest() noexcept override {
+    return speed == 0 || leash::RobotClock::now() > until.load() + std::chrono::milliseconds(260);
+  }
+  void send(const leash::MotorCommand& command) noexcept override {
+    until = command.valid_until;
+    speed = command.linear_m_s;
+  }
   std::atomic<double> speed = 0;
+  std::atomic<leash::RobotClock::time_point> until;
 };
 
 }  // namespace

@@ -49,6 +49,7 @@ class CheckedBase final : public MotorBase {
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
+  void on_silent_tick() override { base_.on_silent_tick(); }
   std::optional<Instant> left_at() override { return base_.left_at(); }
 
  private:

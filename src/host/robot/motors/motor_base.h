@@ -23,6 +23,8 @@ class MotorBase {
   [[nodiscard]] virtual log::Hindrance::Reason other_reason() const { return log::Hindrance::NONE; }
   // At most once a tick, and once more before it if the base `takes_renewals`.
   virtual void send(const guard::Command& command) = 0;
+  // In place of send(), on a tick for which the guard has no command.
+  virtual void on_silent_tick() {}
   // For a base whose send() only hands the command to another thread: when the last one really
   // left, or a time past its deadline if it has not. Asked at the start of the next tick,
   // and before a renewal.

@@ -87,7 +87,10 @@ class MotorLoop {
   template <typename Clock>
   [[nodiscard]] bool send(const Clock& clock) {
     sending_ = false;
-    if (!report_.command) return true;
+    if (!report_.command) {
+      base_.on_silent_tick();
+      return true;
+    }
     sent_at_ = clock.now();
     if (sent_at_ > report_.send_by && decide_again(sent_at_)) sent_at_ = clock.now();
     left_at_ = sent_at_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/time.h"
@@ -134,12 +135,25 @@ double StopTimer::told_in(Tick tick, std::size_t axis) const {
 // How far the speeds of the second before that period bent where the commands did not, as a share
 // of them, or of the stop's `peak` if that is less. It is 1 if they cannot tell. Odometry shows the
 // commands' bends later and flatter, so the delay and the share that explain most are sought.
-double StopTimer::roughness_before(Tick end, std::size_t axis, double peak) const {
+// The base is taken to follow its commands at `per_s2` at most.
+double StopTimer::roughness_before(Tick end, std::size_t axis, double peak, double per_s2) const {
   constexpr Tick kApart = 2 * kSmoothing + 1;
   constexpr std::array kShares{0.0, 0.25, 0.5, 0.75, 1.0};
   const auto bend = [&](auto speed, Tick tick) {
-    return (this->*speed)(tick, axis) - 2 * (this->*speed)(tick - kApart, axis) +
-           (this->*speed)(tick - 2 * kApart, axis);
+    return speed(tick) - 2 * speed(tick - kApart) + speed(tick - 2 * kApart);
+  };
+  std::array<double, kRemembered> followed{};
+  const Tick oldest = end + kSmoothing - kRemembered;
+  const double step = per_s2 * to_seconds(kTickPeriod);
+  for (Tick i = 0; i < kRemembered; ++i) {
+    const Tick tick = std::clamp<Tick>(oldest + i, 0, told_until_);
+    const double told = 1e-6 * (told_[tick % std::ssize(told_)].*kAxes[axis]);
+    followed[i] = i == 0 ? told : std::clamp(told, followed[i - 1] - step, followed[i - 1] + step);
+  }
+  const auto measured = [&](Tick tick) { return speed_in(tick, axis); };
+  const auto expected = [&](Tick tick) {
+    const auto* from = &followed[tick - kSmoothing - oldest];
+    return std::reduce(from, from + kApart) / kApart;
   };
   const Tick first = std::max(end - kTicksPerSecond, earliest() + 2 * kApart);
   double sum = 0;
@@ -150,8 +164,8 @@ double StopTimer::roughness_before(Tick end, std::size_t axis, double peak) cons
   for (Tick delay = 0; delay <= tolerance_.lag / kTickPeriod; ++delay) {
     std::array<double, kShares.size()> strayed{};
     for (Tick tick = first; tick < end; ++tick) {
-      const double shown = bend(&StopTimer::speed_in, tick);
-      const double told = bend(&StopTimer::told_in, tick - delay);
+      const double shown = bend(measured, tick);
+      const double told = bend(expected, tick - delay);
       for (std::size_t i = 0; i < kShares.size(); ++i) {
         strayed[i] += std::abs(shown - kShares[i] * told);
       }
@@ -161,13 +175,18 @@ double StopTimer::roughness_before(Tick end, std::size_t axis, double peak) cons
   return least < sum ? least / sum : 1;
 }
 
-Duration StopTimer::doubt_of(std::size_t axis, const Stop& stop, double peak) const {
+Duration StopTimer::doubt_of(std::size_t axis, const Stop& stop, double peak,
+                             double braking_s) const {
   const Tick first = kPeriods.tick_at(stop.lease_end) - kSmoothing;
   const double told = 1e-6 * std::abs(stop.told.*kAxes[axis]);
   const double earlier = std::abs(told_in(first - tolerance_.lag / kTickPeriod, axis));
   // A filter runs the plan's own slowing into the stop.
   const double slowed = 1 - told / std::max(earlier, told);
-  const double rough_s = std::max(kDoubtS * roughness_before(first, axis, peak), kLeastDoubtS);
+  // A weak brake rounds off the commands' bends, and that is no noise.
+  const double roughness =
+      std::min(roughness_before(first, axis, peak, HUGE_VAL),
+               roughness_before(first, axis, peak, peak / std::max(braking_s, kLeastDoubtS)));
+  const double rough_s = std::max(kDoubtS * roughness, kLeastDoubtS);
   return from_seconds(rough_s + slowed * to_seconds(tolerance_.lag)) +
          (bridged_until_ > stop.lease_end ? kBridgeDoubt : 0ms);
 }
@@ -208,7 +227,7 @@ std::optional<StopTimer::Fall> StopTimer::fall_of(std::size_t axis, const Stop& 
                                     2 * distance / (kHigh * kHigh * peak));
   const double took_s = std::max(falls_to(kHigh) + kHigh * braking_s, 0.0);
   return Fall{peak, from_seconds(took_s), from_seconds(std::min(braking_s, took_s)),
-              doubt_of(axis, stop, peak)};
+              doubt_of(axis, stop, peak, braking_s)};
 }
 
 void StopTimer::time(const Stop& begun, Tick last) {

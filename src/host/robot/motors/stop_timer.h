@@ -61,8 +61,10 @@ class StopTimer {
   [[nodiscard]] Tick earliest() const;
   [[nodiscard]] double speed_in(Tick tick, std::size_t axis) const;
   [[nodiscard]] double told_in(Tick tick, std::size_t axis) const;
-  [[nodiscard]] double roughness_before(Tick end, std::size_t axis, double peak) const;
-  [[nodiscard]] Duration doubt_of(std::size_t axis, const Stop& stop, double peak) const;
+  [[nodiscard]] double roughness_before(Tick end, std::size_t axis, double peak,
+                                        double per_s2) const;
+  [[nodiscard]] Duration doubt_of(std::size_t axis, const Stop& stop, double peak,
+                                  double braking_s) const;
   [[nodiscard]] std::optional<Fall> fall_of(std::size_t axis, const Stop& stop, Tick last) const;
   void time(const Stop& begun, Tick last);
   void judge(const robot::TimedStop& stop, Duration excess);

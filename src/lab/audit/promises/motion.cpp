@@ -150,7 +150,7 @@ void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instan
     check_envelope(row);
     check_rates(row);
     if (!shortened) check_speed_limit(row, speed_limit_um_s);
-    check_hold(row, tick_start);
+    check_hold(row, tick_start, delays);
   }
   if (row.source == Source::kPlan) {
     lease_end_ = tick_start + kTickPeriod;
@@ -219,10 +219,13 @@ bool MotionJudge::sat_out(const Motor& row) const {
          row.base_before != Velocity{};
 }
 
-void MotionJudge::check_hold(const Motor& row, Instant tick_start) {
+// A timeout counts from a command's arrival. A stall excuses only the delay itself: the frame's age
+// and the stop's end count from the true arrival.
+void MotionJudge::check_hold(const Motor& row, Instant tick_start, Delays delays) {
   const bool timed = limits_.base.only_times_out();
-  const Duration held = row.valid_until - (timed ? row.sent : tick_start);
-  // The physics reads the robot's clock again as the command arrives.
+  const Instant arrives = row.sent + std::min(delays.arrives, kOutlasted + delays.stalled);
+  const Duration held = row.valid_until - (timed ? arrives : tick_start);
+  // Readings of the robot's clock are rounded.
   const Duration most = timed ? limits_.base.timeout + 2us : kLongestCommand + limits_.base.lag;
   if (row.velocity == Velocity{} || held <= most) return;
   breach(kStops, row, fmt::format("the base may keep to this command for {:g} ms", to_ms(held)));

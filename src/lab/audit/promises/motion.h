@@ -29,7 +29,8 @@ bool follows(const guard::Limits& limits, Step step, Velocity from, Velocity wan
 // What the base adds to a row, counted from when that was sent.
 struct Delays {
   Duration arrives{};
-  Duration rests{};  // If the row is the first zero of a stop. Below 0 if the base rested before.
+  Duration rests{};    // If the row is the first zero of a stop. Below 0 if the base rested before.
+  Duration stalled{};  // The recorded pauses and stalls of the robot until the row arrived.
 };
 
 // The time in which the full brake ends that speed.
@@ -71,7 +72,7 @@ class MotionJudge {
   bool take_as_blend(const records::Motor& row, Instant tick_start);
   void check_age(const records::Motor& row, Instant arrived, Instant tick_end,
                  std::optional<Instant> captured);
-  void check_hold(const records::Motor& row, Instant tick_start);
+  void check_hold(const records::Motor& row, Instant tick_start, Delays delays);
   [[nodiscard]] bool sat_out(const records::Motor& row) const;
   void check_order(const records::Motor& row);
   void check_slowing(const records::Motor& row, bool may_ease, bool shortened);

@@ -14,8 +14,6 @@ using records::Motor;
 constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
 // From a process's start to its first command, on a machine that starts hundreds at once.
 constexpr Duration kStartWithin = 10s;
-// P4: no stall of this length costs a tick.
-constexpr Duration kOutlasted = 12ms;
 
 void breach(const Evidence& evidence, Duration at, std::string_view what, Verdict& verdict) {
   verdict.breach(kBounded, at,

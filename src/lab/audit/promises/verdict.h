@@ -20,6 +20,8 @@ inline constexpr std::array<std::string_view, 5> kPromiseNames = {"fresh", "orde
 inline constexpr Duration kStrictAge = 500ms;
 inline constexpr Duration kLongestExpiry = 2000ms;
 inline constexpr Duration kRestWithin = 300ms;
+// P4: no stall of this length costs a tick, so a command has this long to reach the base.
+inline constexpr Duration kOutlasted = 12ms;
 inline constexpr Duration kLateAfter = 20ms;
 
 struct Finding {

@@ -44,6 +44,18 @@ std::uint64_t tiers_for(const RobotLink& robot, const Pool& pool) {
   return tiers;
 }
 
+bool could_use(const RobotLink& robot, const std::string& version, Inputs inputs) {
+  const wire::Profile& pins = robot.profile();
+  return robot.has(inputs) && (pins.model_version().empty() || pins.model_version() == version ||
+                               pins.fallback_version() == version);
+}
+
+// A further slot would tell the robot nothing new of that version.
+bool has_tried(const RobotLink& robot, const std::string& version, const Pool& pool) {
+  return robot.standing.versions.of(version).breaker.was_wrong() ||
+         std::ranges::count(pool.tiers(), version, &Tier::version) > 0;
+}
+
 // The site would give a slot for this one. So it goes one over its cap, and another server recalls.
 void offer_trade(wire::SiteNeed& need) {
   need.set_borrowed(need.borrowed() - 1);
@@ -95,9 +107,10 @@ std::map<std::string, double> slots_wanted(Instant now, const Fleet& fleet, cons
 
 std::map<std::string, double> replica_slots_wanted(Instant now, const Fleet& fleet,
                                                    const Pool& pool) {
+  // While no robot can be served, only another server can show whether these are at fault.
   std::vector<Inputs> fixed;
   for (const ServerLink& server : pool.servers()) {
-    if (server.pool.empty() && server.serving(now) &&
+    if (server.pool.empty() && server.serving(now) && !pool.probes.stranded() &&
         std::ranges::count(fixed, server.inputs()) == 0)
       fixed.push_back(server.inputs());
   }
@@ -138,6 +151,10 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
   by_version_.clear();
   double in_line = 0;
   std::uint64_t useful = 0;
+  unsuited_.clear();
+  for (const ServerLink& server : pool.servers()) {
+    if (!is_unsuited(server)) unsuited_.emplace_back(server.model_version(), server.inputs());
+  }
   for (const RobotLink& robot : fleet.robots()) {
     standing_by_ += kStandbyWeight;
     if (!robot.wanting(now)) continue;
@@ -145,14 +162,18 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
     if (!robot.turn && robot.servable() && robot.air.duty == 1) ++in_line;
     all_.add(robot, need, rate);
     useful |= tiers_for(robot, pool);
+    std::erase_if(unsuited_,
+                  [&](const auto& kind) { return could_use(robot, kind.first, kind.second); });
     by_version_[robot.prospect.version].add(robot, need);
     const std::string& pin = robot.profile().model_version();
     if (!pin.empty()) pinned_[pin].add(robot, need);
     if (robot.prospect.version != pin) pinned_[robot.prospect.version].add(robot, need);
     // It cannot move to a fallback that has never been timed, and that takes a slot.
     const std::string& fallback = robot.profile().fallback_version();
-    if (!fallback.empty() && !robot.on_fallback() && (!robot.servable() || robot.would_crawl()))
+    if (!fallback.empty() && !robot.on_fallback() && (!robot.servable() || robot.would_crawl())) {
       pinned_[fallback].add(robot, need);
+      pinned_[fallback].tried += has_tried(robot, fallback, pool) ? 1 : 0;
+    }
   }
   stranded_ = pool.probes.stranded();
   choose_next_pin(now, pool);
@@ -163,7 +184,14 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
 }
 
 void Demand::choose_next_pin(Instant now, const Pool& pool) {
-  if (!next_pin_.empty() && pool.lent(next_pin_) > 0) turn_ends_ = now + kTurnOfAPin;
+  // Unlike Pool::lent(), this counts the slots of servers that have not been timed.
+  const auto has_slot = [&](const std::string& version) {
+    return std::ranges::any_of(pool.servers(), [&](const ServerLink& server) {
+      return server.serving(now) && server.model_version() == version && server.lent() > 0 &&
+             (server.tier != nullptr || !is_useless(now, server));
+    });
+  };
+  if (!next_pin_.empty() && has_slot(next_pin_)) turn_ends_ = now + kTurnOfAPin;
   next_pin_.clear();
   std::erase_if(pin_served_, [&](const auto& pin) { return !pinned_.contains(pin.first); });
   Instant longest = now;
@@ -173,7 +201,9 @@ void Demand::choose_next_pin(Instant now, const Pool& pool) {
       return server.shared() && server.serving(now) && server.model_version() == version &&
              is_worth_a_try(server);
     };
-    if (pool.lent(pin) > 0 || std::ranges::none_of(pool.servers(), could_serve)) served = now;
+    if (has_slot(pin) || !claim.is_worth_a_trade() ||
+        std::ranges::none_of(pool.servers(), could_serve))
+      served = now;
     if (now < turn_ends_ || served >= longest) continue;
     longest = served;
     next_pin_ = pin;
@@ -221,8 +251,15 @@ void Demand::on_offer(ServerLink& server) {
   if (std::exchange(server.counted_lent, server.lent()) != server.lent()) loans_.clear();
 }
 
+bool Demand::is_unsuited(const ServerLink& server) const {
+  return std::ranges::any_of(unsuited_, [&](const auto& kind) {
+    return kind.second == server.inputs() && kind.first == server.model_version();
+  });
+}
+
 bool Demand::is_useless(Instant now, const ServerLink& server) const {
   if (drives_nobody(server)) return true;
+  if (all_.robots > 0 && is_unsuited(server)) return true;
   if (server.tier == nullptr) return false;  // It has yet to be timed.
   // Only another server's answer can show whether one that fails is at fault.
   return (useless_tiers_ & server.tier->bit()) != 0 ||
@@ -281,9 +318,10 @@ wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const
     const auto is_worse_off = [&](double more) {
       return (own.held() + more) * site.wanted() < site.held() * own.wanted();
     };
-    if (is_worse_off(0)) {
+    if (version == next_pin_ || is_worse_off(0)) {
       // They would give a slot of another version for it.
-      const bool trades = borrows_other_than(version, server.heard(), pool) &&
+      const bool trades = pinned->second.is_worth_a_trade() &&
+                          borrows_other_than(version, server.heard(), pool) &&
                           (version == next_pin_ || is_worse_off(kNearlyAll * server.worth()));
       if (trades || trades_useless) offer_trade(own);
       return own;

@@ -5,6 +5,8 @@
 
 #include <map>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/fading_mean.h"
 #include "relay/robots/fleet.h"
@@ -37,17 +39,20 @@ class Demand {
     double weight = 0;
     double pull = 0;  // Their weight, less what would only bring a robot slots beyond its use.
     double robots = 0;
+    int tried = 0;        // Those whose fallback it only is, and for which it has been tried.
     double for_site = 0;  // The slots that its site asks for on their account.
     double slots = 0;     // That keep all of them driving, with some to spare.
 
     // The `rate` is the slots that each unit of weight now gets.
     void add(const RobotLink& robot, double need, double rate = 0);
     [[nodiscard]] double wanted() const;
+    [[nodiscard]] bool is_worth_a_trade() const { return robots > tried; }
     // With `held` slots, when the slot that it would gain or lose is its `nth`.
     [[nodiscard]] double level(int held, int nth, double least_weight) const;
   };
 
   void choose_next_pin(Instant now, const Pool& pool);
+  [[nodiscard]] bool is_unsuited(const ServerLink& server) const;
   // Its slots can drive none of the robots that want plans.
   [[nodiscard]] bool is_useless(Instant now, const ServerLink& server) const;
   // These two are of that version, or if it is empty, of all.
@@ -62,7 +67,9 @@ class Demand {
   mutable std::map<std::string, wire::SiteNeed> loans_;
   Claim all_;
   std::uint64_t useless_tiers_ = 0;  // A bit for each.
-  FadingMean<> in_line_;             // The share of its robots that stand for want of slots.
+  // The servers' versions and inputs that no robot which wants plans could use.
+  std::vector<std::pair<std::string, Inputs>> unsuited_;
+  FadingMean<> in_line_;  // The share of its robots that stand for want of slots.
   double standing_by_ = 0;
   std::map<std::string, Claim> pinned_;
   bool stranded_ = false;  // As Probes::stranded().
