@@ -70,6 +70,12 @@ def fault_of(name: str, sites: dict[str, int]) -> Table:
     return {"kind": kind, "target": target} | FAULT_SPELL | rate
 
 
+def as_scenario(seed: int, duration_s: int, tables: dict[str, list[Table]]) -> str:
+    return f"seed = {seed}\nwarmup_s = 20\nduration_s = {duration_s}\n" + "".join(
+        f"\n[[{name}]]\n" + "".join(f"{key} = {to_toml(value)}\n" for key, value in table.items())
+        for name, each in tables.items() for table in each)
+
+
 def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed: int = 1,
              fault: str | None = None, then: str | None = None) -> str:
     sizes = [robots for robots, count in (TENTH if tenth else WHOLE).items()
@@ -90,9 +96,7 @@ def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed:
                                  "cells": math.ceil(robots / 13), "crowded_cells": 0})
         tables["paths"] += paths_from(site, dice)
         tables["robots"] += robots_at(site, robots, dice)
-    return f"seed = {seed}\nwarmup_s = 20\nduration_s = 60\n" + "".join(
-        f"\n[[{name}]]\n" + "".join(f"{key} = {to_toml(value)}\n" for key, value in table.items())
-        for name, each in tables.items() for table in each)
+    return as_scenario(seed, 60, tables)
 
 
 def main() -> None:
