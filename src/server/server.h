@@ -32,6 +32,32 @@ struct Options {
   // (journal/judging-models.md).
   bool shadow = false;
   bool asks_verdict = false;  // Of its relays, for View::benched. That costs each offer 3 bytes.
+  std::vector<std::string> gpu_names;  // For a pod's warnings. With none, they count from 0.
+};
+
+// One GPU of a pod.
+struct GpuView {
+  enum class State : std::uint8_t {
+    kServing,
+    kCold,     // Its model is starting, or has been lost.
+    kHung,     // A call has run far too long.
+    kSlow,     // Beside the pod's other GPUs. It gets only copies of frames.
+    kFailing,  // Its last calls failed. Likewise.
+  };
+
+  std::string name;
+  std::string model_version;
+  State state = State::kCold;
+  int slots = 0;  // This and the next four are as in View.
+  std::vector<Duration> call_times;
+  int copies = 1;
+  int known_rows = 0;
+  int busy_slots = 0;
+  std::uint64_t calls = 0;     // That held robots' rows.
+  std::uint64_t answered = 0;  // Rows.
+  std::uint64_t failed = 0;    // Rows.
+  Duration worked{};
+  Duration gathered{};  // It was idle while rows waited, so that a batch could fill.
 };
 
 // A copy of the server's state, for operators. Counts run from the start.
@@ -53,14 +79,29 @@ struct View {
   std::uint64_t refused = 0;
   std::uint64_t malformed = 0;
   Duration worked{};
+
+  // Only a pod has these. Its `slots` and `busy_slots` are sums over the GPUs that serve, and its
+  // `call_times` those of the median one.
+  std::vector<GpuView> gpus;
+  int queued = 0;        // Rows.
+  Duration mean_wait{};  // Of rows in the queue, of late.
+  double credit = 0;     // The slots that it has lent. That is up to `fill` times those it has.
+  double fill = 0;       // It falls while rows wait too long.
+  std::uint64_t overdrawn = 0;  // Rows that came beyond their relay's credit.
 };
 
 class Server final : public wire::Node, public ModelListener {
  public:
-  // Opens the model. Its events can move next_timer(), so `after_model_event` follows each.
+  // Opens the models, of which there is one for each GPU. With several, it is a pod. Their events
+  // can move next_timer(), so `after_model_event` follows each.
+  Server(
+      Instant now, Options options, wire::Network& network, const std::vector<Model*>& gpus,
+      std::uint64_t seed, std::function<void()> after_model_event = [] {});
   Server(
       Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed,
-      std::function<void()> after_model_event = [] {});
+      std::function<void()> after_model_event = [] {})
+      : Server(now, std::move(options), network, std::vector{&model}, seed,
+               std::move(after_model_event)) {}
   ~Server() override;
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
