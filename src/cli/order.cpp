@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "control_room/operator.h"
+#include "cli/operator_flags.h"
 
 namespace leash::cli {
 namespace {
@@ -103,6 +103,11 @@ void add_choice_of_robots(CLI::App& verb, OrderFlags& flags) {
       read_corners);
 }
 
+struct Verb {
+  CLI::App& command;
+  OrderFlags& flags;
+};
+
 }  // namespace
 
 void add_order(CLI::App& app) {
@@ -112,69 +117,57 @@ void add_order(CLI::App& app) {
       "A hold is not an emergency stop. The exit status is 0 if the order is durable, 5 if it is "
       "not, and 4 if it is, but --wait has not seen every robot obey.\n\nExample:\n  "
       "leash order hold --all --why spill --wait --relay 10.0.0.7:7300 --key night-shift.key");
-  const auto flags = std::make_shared<OrderFlags>();
   const auto add_verb = [&](const std::string& name, const std::string& summary,
-                            std::string_view example,
-                            Result<Reply> (*act)(const OrderFlags&)) -> CLI::App& {
-    CLI::App& verb = add_command(
+                            std::string_view example, Result<Reply> (*act)(const OrderFlags&)) {
+    const auto flags = std::make_shared<OrderFlags>();
+    CLI::App& command = add_command(
         order, name, summary,
         fmt::format("leash order {} {} --relay 10.0.0.7:7300 --key night-shift.key", name, example),
         [=] { return carry_out(act, *flags); });
-    verb.add_option("--relay", flags->caller.relays,
-                    "HOST:PORT of a relay. One that is up is enough to find the others")
-        ->envname("LEASH_RELAY")
-        ->delimiter(',')
-        ->allow_extra_args(false);
-    verb.add_option("--key", flags->caller.key_file, "A key that was issued with --role operator")
-        ->envname("LEASH_KEY")
-        ->required();
-    verb.add_option("--timeout", flags->manner.timeout_s, "Seconds to keep trying")
+    add_operator_flags(command, flags->caller);
+    command.add_option("--timeout", flags->manner.timeout_s, "Seconds to keep trying")
         ->capture_default_str();
-    verb.add_flag("--json", flags->json, "Print JSON");
-    return verb;
+    command.add_flag("--json", flags->json, "Print JSON");
+    return Verb{command, *flags};
   };
 
-  CLI::App& hold = add_verb("hold", "Brake robots to rest, until the order is lifted",
-                            "--all --why 'spill in aisle 4' --wait",
-                            [](const OrderFlags& f) { return f.caller.hold(f.robots, f.manner); });
-  CLI::App& limit = add_verb("limit", "Limit robots' speed, until the order is lifted",
-                             "0.3 --area 0,0,20,8 --why 'wet floor'", [](const OrderFlags& f) {
-                               return f.caller.limit(f.m_s, f.robots, f.manner);
-                             });
-  limit.add_option("M_S", flags->m_s, "Metres a second")->required();
-  CLI::App& model = add_verb(
+  const Verb hold = add_verb("hold", "Brake robots to rest, until the order is lifted",
+                             "--all --why 'spill in aisle 4' --wait",
+                             [](const OrderFlags& f) { return f.caller.hold(f.robots, f.manner); });
+  const Verb limit = add_verb("limit", "Limit robots' speed, until the order is lifted",
+                              "0.3 --area 0,0,20,8 --why 'wet floor'", [](const OrderFlags& f) {
+                                return f.caller.limit(f.m_s, f.robots, f.manner);
+                              });
+  limit.command.add_option("M_S", limit.flags.m_s, "Metres a second")->required();
+  const Verb model = add_verb(
       "model", "Let only one model version plan for robots. The latest stands",
       "v2 --percent 5 --why canary",
       [](const OrderFlags& f) { return f.caller.model(f.word, f.fallback, f.robots, f.manner); });
-  model.add_option("VERSION", flags->word, "As `leash status` shows it")->required();
-  model.add_option("--fallback", flags->fallback, "It plans while VERSION cannot");
-  model.add_flag("--force", flags->manner.force, "Even if no server has VERSION");
-  for (CLI::App* verb : {&hold, &limit, &model}) {
-    add_choice_of_robots(*verb, *flags);
-    verb->add_flag("--wait", flags->manner.wait, "Wait until the robots obey, and name the rest");
-  }
-
-  CLI::App& clear = add_verb("clear", "Clear the faults that robots' bases have now",
-                             "--robots picker-7 --why 'brakes checked'", [](const OrderFlags& f) {
-                               return f.caller.clear(f.robots, f.manner);
-                             });
-  add_choice_of_robots(clear, *flags);
-
-  CLI::App& lift = add_verb("lift", "End an order", "9f04c1d2-7",
-                            [](const OrderFlags& f) { return f.caller.lift(f.word, f.manner); });
-  lift.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
-  lift.add_option("--why", flags->manner.why, "The reason, for the history");
-  lift.add_flag("--force", flags->manner.force, "Even if no relay knows the order");
-
-  CLI::App& repeat =
+  model.command.add_option("VERSION", model.flags.word, "As `leash status` shows it")->required();
+  model.command.add_option("--fallback", model.flags.fallback, "It plans while VERSION cannot");
+  model.command.add_flag("--force", model.flags.manner.force, "Even if no server has VERSION");
+  const Verb clear = add_verb("clear", "Clear the faults that robots' bases have now",
+                              "--robots picker-7 --why 'brakes checked'", [](const OrderFlags& f) {
+                                return f.caller.clear(f.robots, f.manner);
+                              });
+  const Verb lift = add_verb("lift", "End an order", "9f04c1d2-7",
+                             [](const OrderFlags& f) { return f.caller.lift(f.word, f.manner); });
+  lift.command.add_option("--why", lift.flags.manner.why, "The reason, for the history");
+  lift.command.add_flag("--force", lift.flags.manner.force, "Even if no relay knows the order");
+  const Verb repeat =
       add_verb("repeat", "Take an order to each site that lacks it", "9f04c1d2-7",
                [](const OrderFlags& f) { return f.caller.repeat(f.word, f.manner); });
-  repeat.add_option("ID", flags->word, "As the order's command or `list` printed it")->required();
-  repeat.add_flag("--wait", flags->manner.wait, "Wait until the robots obey, and name the rest");
+  const Verb list =
+      add_verb("list", "Show the orders in force", "--history",
+               [](const OrderFlags& f) { return f.caller.list(f.history, f.manner); });
+  list.command.add_flag("--history", list.flags.history, "And the latest that were lifted");
 
-  add_verb("list", "Show the orders in force", "--history", [](const OrderFlags& f) {
-    return f.caller.list(f.history, f.manner);
-  }).add_flag("--history", flags->history, "And the latest that were lifted");
+  for (const auto& [command, flags] : {hold, limit, model, clear})
+    add_choice_of_robots(command, flags);
+  for (const auto& [command, flags] : {hold, limit, model, repeat})
+    command.add_flag("--wait", flags.manner.wait, "Wait until the robots obey, and name the rest");
+  for (const auto& [command, flags] : {lift, repeat})
+    command.add_option("ID", flags.word, "As the order's command or `list` printed it")->required();
 }
 
 }  // namespace leash::cli

@@ -159,6 +159,16 @@ Result<std::unique_ptr<Call>> Call::open(const Operator& caller, const Manner& m
     return fail("give the address of a relay, such as --relay 10.0.0.7:7300");
   }
   if (seeds.empty()) seeds[""] = caller.relays;
+  for (const std::string& relay : caller.relays) {
+    const auto has_it = [&](const auto& site) {
+      return std::ranges::count(site.second, relay) > 0;
+    };
+    if (caller.insists_on_relays && std::ranges::none_of(seeds, has_it)) {
+      return fail(
+          "{} has its sites' own addresses, and {} is none of them; choose a key with --key",
+          caller.key_file.string(), relay);
+    }
+  }
   return std::make_unique<Call>(key, seeds, manner, caller.is_interrupted);
 }
 

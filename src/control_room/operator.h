@@ -40,6 +40,9 @@ struct Reply {
 struct Operator {
   std::filesystem::path key_file;
   std::vector<std::string> relays;  // A key for several sites has their addresses itself.
+  // The relays were chosen on purpose and the key by default, so a key that leads elsewhere is
+  // refused.
+  bool insists_on_relays = false;
   // A call asks it every few milliseconds. From then on, the call sends nothing, and says how far
   // it has got.
   std::function<bool()> is_interrupted = [] { return false; };
