@@ -778,6 +778,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After the wall clock stepped back, a leased stop node's death went unseen](clock-step-hides-dead-stop-node.md) | replaced by [ros-orders-by-name.md](../ros-orders-by-name.md) |
 | [An `insert_task` on arrival left the order's last drive behind](inserted-task-orphans-last-drive.md) | fixed |
 | [An earlier boot's sign-off hid a silent robot](old-sign-off-hides-silent-robot.md) | fixed |
+| [An exported key won over `--key`, and held the wrong site](exported-key-beats-the-flag.md) | fixed |
 | [An instruction that was given again after its task was done was ignored](instruction-again-after-done-is-ignored.md) | fixed |
 | [An instruction that was passed over came back, and replaced two later ones](passed-over-instruction-returns.md) | fixed |
 | [An old connection's will left a driving robot `CONNECTIONBROKEN`](old-will-overwrites-online.md) | fixed |
