@@ -31,10 +31,16 @@ add_link_options(-Wl,--as-needed,-z,now)
 if(NOT CMAKE_CROSSCOMPILING AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 12)
   add_link_options(-fuse-ld=mold)
 endif()
-# Builds that are only tested compile each folder as one file, so that its headers and templates are
-# compiled once. Two files of a folder therefore cannot define the same name, even privately.
+# Most of a file's time goes to its headers, so a folder's files are compiled eight at a time, or all
+# at once under a sanitizer. Two files of a folder therefore cannot define the same name, even
+# privately. Turn this off to compile a single changed file sooner (journal/quick-tests.md).
+option(CMAKE_UNITY_BUILD "Compile several files as one" ON)
 if(CMAKE_UNITY_BUILD)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  if(LEASH_SANITIZE)
+    set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  endif()
+  # Such files are included by their full paths, which would differ between checkouts.
+  add_compile_options("-ffile-prefix-map=${PROJECT_SOURCE_DIR}=..")
   # g++ takes the source files that a unity file includes for headers.
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 endif()

@@ -36,6 +36,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [A test run of under fifteen minutes](quick-tests.md) | current |
 | [Building on the computers that robots have](robots-computers.md) | current |
 | [Passing errors on](passing-errors-on.md) | current |
 | [What `./dev test` costs](test-cost.md) | current |

@@ -1,11 +1,13 @@
 """Links a test in build/ again, with some of its sources compiled another way."""
 import json
 import os
+import re
 import shlex
 import subprocess
 from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 BUILD = Path("build").resolve()
 JOBS = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
@@ -19,11 +21,23 @@ def scratch(name: str) -> Path:
     return folder
 
 
+class Unit(NamedTuple):
+    """What one run of the compiler makes, of one source or several."""
+    compiler: list[str]
+    out: str
+
+
 @cache
-def _compiler(source: Path) -> list[str]:
-    entries = json.loads((BUILD / "compile_commands.json").read_text())
-    words = next(shlex.split(e["command"]) for e in entries if source.samefile(e["file"]))
-    return words[:words.index("-o")]
+def units() -> dict[Path, Unit]:
+    """For each source that the build compiles."""
+    found = {}
+    for entry in json.loads((BUILD / "compile_commands.json").read_text()):
+        words, file = shlex.split(entry["command"]), Path(entry["file"])
+        end = words.index("-o")
+        joined = file.parent.name == "Unity"
+        for source in re.findall(r'#include "(.+)"', file.read_text()) if joined else [file]:
+            found[Path(source)] = Unit(words[:end], words[end + 1])
+    return found
 
 
 @cache
@@ -34,7 +48,8 @@ def _linker(test: str) -> list[str]:
 
 def compile_like(source: Path, text: Path, out: Path, flags: Sequence[str]) -> bool:
     """Compiles `text` as the build compiles `source`, unoptimised. False if it does not compile."""
-    command = [*_compiler(source), "-O0", "-g0", "-w", *flags, "-c", str(text), "-o", str(out)]
+    command = [*units()[source.resolve()].compiler, "-O0", "-g0", "-w", *flags,
+               "-c", str(text), "-o", str(out)]
     return subprocess.run(command, cwd=BUILD, capture_output=True).returncode == 0
 
 

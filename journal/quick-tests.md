@@ -1,0 +1,3 @@
+# A test run of under fifteen minutes
+
+Area: building. Status: current.
