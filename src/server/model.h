@@ -28,12 +28,17 @@ using Warn = std::function<void(const std::string&)>;
 
 enum class CallId : std::uint64_t {};
 
+// Tells robots apart on a server. A name alone does not, since each site may have a picker-1.
+using RobotKey = std::pair<std::string, BootId>;
+
 // One robot's frame, or with no robot, an old one whose answer is known.
 struct ModelRow {
   std::string_view robot;
   BootId boot;
   FrameNumber frame;
   const wire::Observation& observation;
+
+  [[nodiscard]] RobotKey whose() const { return {std::string(robot), boot}; }
 };
 
 // The parts of a robot's task that a model may be given.

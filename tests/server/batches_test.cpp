@@ -76,6 +76,7 @@ class Yard final : private Model, private ModelListener {
   std::vector<std::uint64_t> goals = std::vector<std::uint64_t>(10);  // Their digests.
   double noise = 0;
   float stage = 0;
+  bool has_namesakes = false;  // Each robot is the picker-1 of another site.
 
   std::vector<std::string> warnings;
   int answered = 0;
@@ -96,7 +97,8 @@ class Yard final : private Model, private ModelListener {
       frame.add_state(static_cast<float>(robot));
       frame.add_state(static_cast<float>(random.uniform(0, 6.3)));
       frame.add_state(stage);
-      call.push_back({.robot = names_[robot] = std::to_string(robot), .observation = frame});
+      names_[robot] = has_namesakes ? "picker-1" : std::to_string(robot);
+      call.push_back({.robot = names_[robot], .boot = BootId{robot}, .observation = frame});
     }
     model.start(now, {.rows = call, .budget = 450ms});
   }
@@ -313,9 +315,10 @@ TEST(Batches, DriveNobodyOnRowsThatAnEarlierCallLeftInTheBuffer) {
   }
 }
 
-TEST(Batches, DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload) {
+void expect_a_trade_of_middle_rows_caught(bool has_namesakes) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(8, seed);
+    yard.has_namesakes = has_namesakes;
     // Each robot keeps to a course of its own.
     yard.policy = [](const wire::Observation& frame) {
       return rig::steady_output(0.5F + 0.01F * std::sin(frame.state(1)), frame.state(0) / 5 - 1);
@@ -331,6 +334,33 @@ TEST(Batches, DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload) {
     EXPECT_EQ(yard.wrong, 0) << seed;
     EXPECT_GT(yard.answered, 1500) << seed;
   }
+}
+
+TEST(Batches, DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload) {
+  expect_a_trade_of_middle_rows_caught(/*has_namesakes=*/false);
+}
+
+TEST(Batches, DriveNobodyOnAPlanThatNamesakesOfTwoSitesTraded) {
+  expect_a_trade_of_middle_rows_caught(/*has_namesakes=*/true);
+}
+
+TEST(Batches, LeaveOutTheRobotThatWasRejectedAndNotItsNamesake) {
+  const auto count_failed_batches = [](bool has_namesakes) {
+    Yard yard(8, 1);
+    yard.has_namesakes = has_namesakes;
+    yard.work_for(20s);
+    int failed = 0;
+    yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
+      const auto is_bad = [](const ModelRow& row) { return row.boot == BootId{3}; };
+      if (std::ranges::none_of(call.rows, is_bad)) return;
+      failed += call.rows.size() > 1 ? 1 : 0;
+      std::ranges::fill(outputs, tl::unexpected(Failure({"bad frame"}, Failure::kRejected)));
+    };
+    yard.work_for(1min);
+    EXPECT_GT(yard.batched, 1000);
+    return failed;
+  };
+  EXPECT_EQ(count_failed_batches(true), count_failed_batches(false));
 }
 
 TEST(Batches, OfAModelWithTwoPlansAreNeitherLostNorShiftedUnseen) {

@@ -74,7 +74,7 @@ void BatchProof::take_single(const ModelRow& row, const RowOutput& output) {
   const ExamplePtr example = example_of(row.observation, answer_in(output));
   if (example->answer.plan.empty() || is_refuted()) return;
   if (size_ == kLeastBatch) sentinel_.on_crowded_out();
-  sentinel_.expect(row.robot, example->answer);
+  sentinel_.expect(row.whose(), example->answer);
   const bool is_stranger = tasks_.is_stranger(row.observation);
   tasks_.count(is_stranger);
   if (is_stranger) {
@@ -133,13 +133,13 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       if (has_suspects()) return false;
       doubt_credit_ -= kBatchesPerDoubt;
       sample(rows, known, moved.front(), got);
-      for (const std::size_t row : moved) suspects_.emplace_back(rows[row].robot);
+      for (const std::size_t row : moved) suspects_.push_back(rows[row].whose());
       return false;
     }
   }
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (got[row].plan.empty()) continue;
-    sentinel_.expect(rows[row].robot, got[row]);
+    sentinel_.expect(rows[row].whose(), got[row]);
     tasks_.count(/*is_stranger=*/false);
     // No trial has shown that this value keeps to its row.
     for (const std::string& name : likeness_.differing(got[row], usual_, Likeness::kWrongGap)) {
@@ -168,7 +168,7 @@ bool BatchProof::twins_agree(std::span<const ModelRow> rows, const Known& known,
     if (got[row].plan.empty() || !likeness_.judge(got[row], got[twin])) continue;
     sample(rows, known, random_.chance(0.5) ? row : twin, got);
     passed_ = 0;
-    suspects_ = {std::string(rows[row].robot)};
+    suspects_ = {rows[row].whose()};
     return false;
   }
   return 2 * firsts.size() == rows.size();
@@ -302,7 +302,7 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
   const ExamplePtr renewed = is_answered ? example_of(before->observation, answer) : nullptr;
   drop_example(before);
   if (purpose == Purpose::kSample) {
-    for (const std::string& robot : std::exchange(suspects_, {})) sentinel_.forget(robot);
+    for (const RobotKey& robot : std::exchange(suspects_, {})) sentinel_.forget(robot);
   }
   if (purpose == Purpose::kRepeat) {
     repeat_.reset();

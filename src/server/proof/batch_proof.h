@@ -151,7 +151,7 @@ class BatchProof {
   Traits shown_;
   TaskProbe tasks_;
   Answer usual_;  // It passed the last round, and so has the named values that have never varied.
-  std::vector<std::string> suspects_;  // Robots of `sample_` that seemed to have traded plans.
+  std::vector<RobotKey> suspects_;  // Robots of `sample_` that seemed to have traded plans.
   int doubt_credit_ = kMostDoubts * kBatchesPerDoubt;
 
   ExamplePtr latest_;            // Its answer is fresh, so a repeat of it shows the noise.

@@ -69,7 +69,7 @@ Known Sentinel::known_for(std::span<const ModelRow> rows) {
   }
   std::vector<const Answer*> answers;
   for (const ModelRow& row : rows) {
-    const auto last = expected_.find(std::string(row.robot));
+    const auto last = expected_.find(row.whose());
     if (last != expected_.end()) answers.push_back(&last->second);
   }
   return {.last = unlike(answers, rows.front().observation, rows.size())};
@@ -95,9 +95,9 @@ bool Sentinel::passes(const Known& known, std::span<const Answer> all) {
   return shows_order || (are_alike && !known.first);
 }
 
-void Sentinel::expect(std::string_view robot, const Answer& answer) {
+void Sentinel::expect(const RobotKey& robot, const Answer& answer) {
   if (expected_.size() >= kMostExpected) expected_.clear();
-  expected_[std::string(robot)] = answer;
+  expected_[robot] = answer;
 }
 
 // No known row sees two others trade places. But a robot's plan is seldom far more like a
@@ -107,7 +107,7 @@ std::vector<std::size_t> Sentinel::traded(std::span<const ModelRow> rows,
   constexpr double kMargin = 3;
   std::map<std::size_t, const Answer*> lasts;
   for (std::size_t row = 0; row < rows.size(); ++row) {
-    const auto last = expected_.find(std::string(rows[row].robot));
+    const auto last = expected_.find(rows[row].whose());
     if (last != expected_.end() && !got[row].plan.empty()) lasts[row] = &last->second;
   }
   std::map<std::size_t, std::set<std::size_t>> sources;

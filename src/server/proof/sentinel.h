@@ -5,7 +5,6 @@
 
 #include <map>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/random.h"
@@ -44,8 +43,8 @@ class Sentinel {
   bool passes(const Known& known, std::span<const Answer> all);
 
   // Each robot's last answer.
-  void expect(std::string_view robot, const Answer& answer);
-  void forget(const std::string& robot) { expected_.erase(robot); }
+  void expect(const RobotKey& robot, const Answer& answer);
+  void forget(const RobotKey& robot) { expected_.erase(robot); }
   // The rows that seem, by those, to have traded plans.
   [[nodiscard]] std::vector<std::size_t> traded(std::span<const ModelRow> rows,
                                                 std::span<const Answer> got) const;
@@ -63,7 +62,7 @@ class Sentinel {
   ExampleRows known_;
   // By place: the last example that stood there, and the last that ended a call there.
   std::map<std::size_t, ExamplePtr> last_in_, last_ending_in_;
-  std::map<std::string, Answer> expected_;
+  std::map<RobotKey, Answer> expected_;
 };
 
 }  // namespace leash::server
