@@ -88,7 +88,7 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   server::Options options = config.options;
   options.orders = orders.open_copy(host::warn);
   options.asks_verdict = !config.http.empty();
-  host::ServerHost server(loop, *socket, config.membership.key, options, *model);
+  host::ServerHost server(loop, *socket, config.membership.key, options, {model.get()});
   server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
   server.keep_withdrawals_beside(config.membership.key_file, host::warn);
   std::jthread endpoints;

@@ -126,7 +126,7 @@ struct Site::Server : Node {
   Server(const io::NodeKey& key, std::vector<std::string> relays, Shared<wire::Observation>& seen)
       : model(loop, seen),
         host(loop, *socket, key, {.name = "server", .relays = std::move(relays), .slots = 4},
-             model) {
+             {&model}) {
     thread = std::thread([this] { loop.run(); });
   }
   ~Server() { stop(); }

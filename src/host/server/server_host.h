@@ -1,4 +1,4 @@
-// Runs a server's logic on a real loop and socket, beside its model.
+// Runs a server's logic on a real loop and socket, beside its models.
 #pragma once
 
 #include "host/entropy.h"
@@ -14,11 +14,11 @@ class ServerHost : public NodeHost<server::Server> {
     io::NetworkStats network;
   };
 
-  // `model` must outlive it. It calls its listener on the loop, and the server then acts.
+  // The models, one for each GPU, must outlive it. Each calls its listener on the loop, and the server then acts.
   ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, const server::Options& options,
-             server::Model& model)
+             const std::vector<server::Model*>& gpus)
       : NodeHost(loop, socket, std::move(key), options.warn, [&](io::SecureNetwork& network) {
-          return server::Server(loop.clock().now(), options, network, model, entropy(),
+          return server::Server(loop.clock().now(), options, network, gpus, entropy(),
                                 [&network] { network.reschedule(); });
         }) {}
 

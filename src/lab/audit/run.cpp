@@ -85,7 +85,8 @@ Result<Run> Run::open(const std::vector<fs::path>& dirs) {
                   dirs.front().string(), dir.string());
     }
   }
-  for (const lab::Node& node : run.scenario_.nodes) {
+  for (lab::NodeIndex index = 0; const lab::Node& node : run.scenario_.nodes) {
+    if (!run.scenario_.has_process(index++)) continue;
     if (run.histories_.contains(node.name) || node.start_at + 1s > run.scenario_.end()) continue;
     return fail("nothing says that {} ever started: give the folder of every machine of the run",
                 node.name);

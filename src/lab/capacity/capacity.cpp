@@ -174,7 +174,7 @@ std::set<Duration> own_expiries(const lab::Scenario& fleet) {
 bool has_a_distance(const lab::ServerGroup& group, const lab::Scenario& fleet) {
   return std::ranges::any_of(fleet.faults, [&](const lab::Fault& fault) {
     const auto strikes = [&](lab::NodeRange nodes) {
-      return fault.target.first < nodes.end && nodes.first < fault.target.end;
+      return fault.named.first < nodes.end && nodes.first < fault.named.end;
     };
     return fault.delay && fault.at <= fleet.warmup &&
            (!fault.lasts || fault.at + *fault.lasts >= fleet.warmup + fleet.duration) &&

@@ -87,7 +87,7 @@ Part part_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeRange node
 double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
   double worst = 0;
   for (const lab::Fault& fault : fleet.faults) {
-    worst = std::max(worst, part_in(fleet, shape, fault.target).misplaced);
+    worst = std::max(worst, part_in(fleet, shape, fault.named).misplaced);
     if (fault.from.size() == fleet.nodes.size()) continue;
     worst = std::max(worst, part_in(fleet, shape, fault.from).misplaced);
   }
@@ -166,7 +166,7 @@ bool has_no_sample(const lab::Scenario& fleet) {
   if (fleet.has_media()) return true;
   return fleet.robot_count() > relay::kCellRobots &&
          std::ranges::any_of(fleet.faults, [&](const lab::Fault& fault) {
-           return is_part(fault.target) || is_part(fault.from) ||
+           return is_part(fault.named) || is_part(fault.from) ||
                   fault.steering.value_or("100%") != "100%";
          });
 }

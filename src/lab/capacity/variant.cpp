@@ -19,7 +19,7 @@ bool can_spare_relays(const lab::Scenario& fleet) {
   const lab::NodeRange relays = fleet.relays.nodes;
   const auto names_relays = [&](const lab::Fault& fault) {
     return relays.contains(fault.from.first) ||
-           (relays.contains(fault.target.first) && !fault.steering.value_or("").ends_with('%'));
+           (relays.contains(fault.named.first) && !fault.steering.value_or("").ends_with('%'));
   };
   return fleet.relays.founders.size() > kSampleRelays &&
          std::ranges::none_of(fleet.faults, names_relays);

@@ -1,6 +1,6 @@
 // What the test equipment witnesses during a run. Each `at` is on the run's clock, which counts
 // from the start of the run. Each Instant is on the robot's own clock. Nodes are named like
-// "pickers:7", "relays:0" and "pool:12".
+// "pickers:7", "relays:0" and "pool:12". A pod's work and answers have the name of its first GPU.
 #pragma once
 
 #include <cstdint>
@@ -104,7 +104,7 @@ struct Life {
 };
 
 // A fault was made or undone: one record for each node of its target, or one with the name of
-// the cells or the place that it strikes.
+// the cells or the place that it strikes. A GPU whose pod it spares is named like "pool:12/model".
 struct Fault {
   Duration at{};
   std::uint32_t index = 0;  // Its place among the scenario's faults.

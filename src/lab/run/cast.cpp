@@ -11,49 +11,35 @@
 #include "lab/run/hardware/rig.h"
 #include "lab/serving/adapted_model.h"
 #include "lab/world/dispatch.h"
-#include "lab/world/fake_model.h"
-#include "lab/world/recorded_model.h"
+#include "lab/world/pod.h"
 #include "ops/node/endpoints.h"
 #include "ops/watch.h"
 
 namespace leash::lab {
 namespace {
 
-// The fake model, woken by a loop.
-class SleepingModel final : public server::Model {
- public:
-  explicit SleepingModel(Station& station)
-      : model_(station.scenario, station.node, station.seed),
-        timer_(station.loop, [this, &clock = station.clock] {
-          model_.on_timer(clock.now());
-          timer_.set(model_.next_timer());
-        }) {}
+// It is woken by the station's loop.
+std::shared_ptr<Gpu> make_gpu(Station& station, NodeIndex node) {
+  struct Woken {
+    Woken(Station& station, NodeIndex node)
+        : gpu(station.scenario, node,
+              station.scenario.nodes[node].seed + station.site.state(station.node).lives,
+              adapter_for(station.scenario, node, station.loop),
+              [this] { timer.set(gpu.next_timer()); }),
+          timer(station.loop, [this, &station] { gpu.on_timer(station.clock.now()); }) {}
 
-  void open(Instant now, server::ModelListener& listener) override {
-    model_.open(now, listener);
-    timer_.set(model_.next_timer());
-  }
-  void start(Instant now, const server::ModelCall& call) override {
-    model_.start(now, call);
-    timer_.set(model_.next_timer());
-  }
-  void cancel(Instant now, server::CallId call) override {
-    model_.cancel(now, call);
-    timer_.set(model_.next_timer());
-  }
-
- private:
-  FakeModel model_;
-  io::Timer timer_;
-};
+    Gpu gpu;
+    io::Timer timer;
+  };
+  const auto woken = std::make_shared<Woken>(station, node);
+  return {woken, &woken->gpu};
+}
 
 }  // namespace
 
 Result<std::shared_ptr<server::Model>> open_model(Station& station) {
-  if (is_adapted(station.scenario.server_group(station.node))) {
-    return open_adapted_model(station.scenario, station.node, station.seed, station.loop);
-  }
-  return std::make_shared<SleepingModel>(station);
+  TRY(check_model_url(station.scenario.server_group(station.node)));
+  return make_gpu(station, station.node);
 }
 
 Result<records::Writer> open_records(const Station& station) {
@@ -107,14 +93,14 @@ Result<> run_relay(Station& station, const ops::Port* http) {
 
 Result<> run_server(Station& station) {
   auto records = TRY(open_records(station));
-  const auto model = TRY(open_model(station));
-  RecordedModel recorded(station.scenario, station.node, *model, records);
+  TRY(check_model_url(station.scenario.server_group(station.node)));
+  Pod pod(station.scenario, station.node, records, std::bind_front(make_gpu, std::ref(station)));
   auto options = server_options(
       station.scenario, station.node, station.first_relays(),
       [&](NodeIndex relay) { return io::to_string(station.site.address_of(relay)); });
   options.warn = station.warner();
   host::ServerHost server(station.loop, station.socket, station.key(options.sites), options,
-                          recorded);
+                          pod.models());
   station.run([&] { server.drain(); });
   return records.flush();
 }

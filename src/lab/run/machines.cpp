@@ -14,9 +14,13 @@
 namespace leash::lab {
 namespace {
 
-void deal(NodeRange nodes, NodeRange machines, Placement& placement) {
-  for (NodeIndex node = nodes.first; node < nodes.end; ++node) {
-    placement.machine_of[node] = machines.first + (node - nodes.first) % machines.size();
+// A pod goes whole.
+void deal(const Scenario& scenario, NodeRange nodes, NodeRange machines, Placement& placement) {
+  for (NodeIndex node = nodes.first, dealt = 0; node < nodes.end; ++dealt) {
+    const NodeRange pod = scenario.pod_of(node);
+    for (node = pod.first; node < pod.end; ++node) {
+      placement.machine_of[node] = machines.first + dealt % machines.size();
+    }
   }
 }
 
@@ -30,7 +34,7 @@ Result<> apply(const Scenario& scenario, std::string_view rule, NodeRange all,
   }
   const Result<NodeRange> nodes = scenario.resolve(rule.substr(0, equals));
   if (!nodes) return fail("--place {}: {}", rule, nodes.error().message);
-  deal(*nodes, *machines, placement);
+  deal(scenario, *nodes, *machines, placement);
   return {};
 }
 
@@ -195,7 +199,7 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
   }
   placement.machine_of.resize(scenario.nodes.size());
   const NodeRange all{0, static_cast<NodeIndex>(machines.size())};
-  deal({0, static_cast<NodeIndex>(scenario.nodes.size())}, all, placement);
+  deal(scenario, {0, static_cast<NodeIndex>(scenario.nodes.size())}, all, placement);
   for (const std::string& rule : rules) {
     TRY(apply(scenario, rule, all, placement));
     placement.digest = stable_hash(rule, placement.digest);

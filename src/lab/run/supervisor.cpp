@@ -87,6 +87,10 @@ Result<> Supervisor::make(const FaultEvent& event) {
                                   target, !event.made});
   };
   if (strikes_medium(fault.kind)) record(fault.target_name);
+  for (NodeIndex gpu = fault.named.first; gpu < fault.named.end; ++gpu) {
+    if (fault.strikes_only_model(gpu) && std::ranges::binary_search(site_.nodes, gpu))
+      record(scenario_.model_name(gpu));
+  }
   // A fault's two records enclose its effect. Every target is hit before any is waited for.
   for (const NodeIndex node : event.made ? targets : std::vector<NodeIndex>()) {
     record(scenario_.nodes[node].name);

@@ -109,6 +109,8 @@ struct Fault {
   std::optional<Duration> lasts;  // Absent: never undone.
   Duration every{};               // Zero: made once.
   std::string target_name;        // As written, such as "pool:20%".
+  NodeRange named;  // The nodes that it names.
+  // Those that it strikes. They differ only at pods: see `strike_pods` in read_faults.cpp.
   NodeRange target;
   // Set for "relays:steering", to the part that follows, such as "25%". Then `target` is every
   // relay, each repeat is a Fault of its own, and whoever makes it says which relays were `struck`.
@@ -136,6 +138,10 @@ struct Fault {
 
   [[nodiscard]] bool strikes(NodeIndex node) const {
     return target.contains(node) && (!steering || (struck && (*struck)[node - target.first]));
+  }
+  // Whether it ends or pauses that GPU's model, while the process of its pod runs on.
+  [[nodiscard]] bool strikes_only_model(NodeIndex gpu) const {
+    return named.contains(gpu) && !target.contains(gpu);
   }
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;

@@ -89,6 +89,7 @@ struct RobotGroup {
 enum class Adapter : std::uint8_t { kBuiltin, kOpenpi, kKserve };
 
 inline constexpr int kMaxBatch = 64;
+inline constexpr int kMaxPod = 64;
 inline constexpr config::Range kModelMs{0.1, 600'000};
 // The keys of a server group that `latencies_ms` stands in for.
 inline constexpr std::array<std::string_view, 6> kCurveKeys = {
@@ -113,7 +114,8 @@ struct ModelFlaws {
 
 struct ServerGroup {
   std::string name = "pool";
-  NodeRange nodes;
+  NodeRange nodes;  // One for each GPU.
+  int pod = 1;      // The most GPUs behind one process.
   int slots = 1;
   int batch = 1;  // The most frames in one call.
   double batch_cost = 0.26;
@@ -204,10 +206,15 @@ struct Scenario {
   [[nodiscard]] const ServerGroup& server_group(NodeIndex node) const {
     return servers[nodes[node].group];
   }
+  // The nodes that share a process with `node`. That process has the name of the first.
+  [[nodiscard]] NodeRange pod_of(NodeIndex node) const;
+  [[nodiscard]] bool has_process(NodeIndex node) const { return pod_of(node).first == node; }
   [[nodiscard]] wire::Identity identity(NodeIndex node) const {
     return {nodes[node].name, nodes[node].role,
             node < robot_count() ? robot_group(node).weight : 1};
   }
+  // As records name what a fault strikes, other than the nodes of its target.
+  [[nodiscard]] std::string model_name(NodeIndex gpu) const { return nodes[gpu].name + "/model"; }
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
   // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
   [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;

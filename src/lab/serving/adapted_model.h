@@ -1,23 +1,17 @@
 // A scenario's server that reaches its model through a real adapter.
 #pragma once
 
-#include <cstdint>
-#include <memory>
-
 #include "io/loop.h"
 #include "lab/scenario/scenario.h"
-#include "server/model.h"
+#include "lab/world/gpu.h"
 
 namespace leash::lab {
 
-inline bool is_adapted(const ServerGroup& group) {
-  return group.adapter != Adapter::kBuiltin || !group.model_url.empty();
-}
+Result<> check_model_url(const ServerGroup& group);
 
-// Connects to the group's model_url, or else to a fake model of its own on a free port. The loop
-// keeps the server's Node::clock, and it and `scenario` must outlive the Model.
-Result<std::shared_ptr<server::Model>> open_adapted_model(const Scenario& scenario,
-                                                          NodeIndex server, std::uint64_t seed,
-                                                          io::Loop& loop);
+// Each load connects to the group's model_url, which must have been checked, or else to a fake
+// model of its own on a free port. Empty if the group has no adapter. The loop keeps the server's
+// Node::clock, and it and `scenario` must outlive each Model.
+Gpu::Load adapter_for(const Scenario& scenario, NodeIndex gpu, io::Loop& loop);
 
 }  // namespace leash::lab

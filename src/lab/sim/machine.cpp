@@ -127,6 +127,7 @@ void Machine::retire() {
 }
 
 Result<> Machine::finish() {
+  if (!shard_.scenario.has_process(index_)) return {};
   undergo(FaultKind::kKill, true);
   shard_.records.write(records::Usage{.node = node_.name,
                                       .sent_bytes = port_.sent_bytes(),

@@ -1,12 +1,11 @@
-// A server and its fake model in the simulator.
+// A server and its fake models in the simulator.
 #pragma once
 
 #include <optional>
 
 #include "lab/sim/machine.h"
 #include "lab/world/dispatch.h"
-#include "lab/world/fake_model.h"
-#include "lab/world/recorded_model.h"
+#include "lab/world/pod.h"
 
 namespace leash::sim {
 
@@ -17,16 +16,17 @@ class ServerMachine final : public Machine {
  private:
   struct Process {
     explicit Process(ServerMachine& machine)
-        : model(machine.shard_.scenario, machine.index_, machine.random_()),
-          recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
+        : pod(machine.shard_.scenario, machine.index_, machine.shard_.records,
+              [&](NodeIndex gpu) {
+                return std::make_shared<lab::Gpu>(machine.shard_.scenario, gpu, machine.random_());
+              }),
           server(machine.now(),
                  machine.with_orders(lab::server_options(
                      machine.shard_.scenario, machine.index_, machine.first_relays(),
                      [&](NodeIndex relay) { return machine.shard_.scenario.nodes[relay].name; })),
-                 machine.port_, recorded, machine.random_()) {}
+                 machine.port_, pod.models(), machine.random_()) {}
 
-    lab::FakeModel model;
-    lab::RecordedModel recorded;
+    lab::Pod pod;
     server::Server server;
   };
 
@@ -41,11 +41,11 @@ class ServerMachine final : public Machine {
   [[nodiscard]] bool drained() const override { return process_->server.drained(); }
   void reschedule() override {
     Machine::reschedule();
-    model_timer_.set(process_->model.next_timer());
+    model_timer_.set(process_->pod.next_timer());
   }
 
   std::optional<Process> process_;
-  Timer model_timer_{*this, [this] { process_->model.on_timer(now()); }};
+  Timer model_timer_{*this, [this] { process_->pod.on_timer(now()); }};
 };
 
 }  // namespace leash::sim

@@ -18,7 +18,7 @@ std::optional<LinkQuality> link_quality(const Scenario& scenario, NodeIndex send
 // Whether any fault of this kind is in force on `node`.
 bool suffers(const Scenario& scenario, NodeIndex node, FaultKind kind, Duration time);
 
-// Whether the node has started, and no fault keeps its process from running.
+// Whether the node has a process and has started, and no fault keeps its process from running.
 bool should_be_up(const Scenario& scenario, NodeIndex node, Duration time);
 
 // What a server's times are multiplied by, or with kSlowCpu those of any node's processor.
