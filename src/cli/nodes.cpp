@@ -83,12 +83,14 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, host::kAnyPort));
   warn_of_cut_buffer(*socket);
-  const auto model = models::connect(config.model, config.options.slots, loop);
+  const auto models = models::connect_each(config.model, config.options.slots, loop);
+  std::vector<server::Model*> gpus(models.size());
+  std::ranges::transform(models, gpus.begin(), &std::unique_ptr<server::Model>::get);
   host::OrderFile orders(io::notes_on(config.membership.key_file, ".orders"));
   server::Options options = config.options;
   options.orders = orders.open_copy(host::warn);
   options.asks_verdict = !config.http.empty();
-  host::ServerHost server(loop, *socket, config.membership.key, options, {model.get()});
+  host::ServerHost server(loop, *socket, config.membership.key, options, gpus);
   server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
   server.keep_withdrawals_beside(config.membership.key_file, host::warn);
   std::jthread endpoints;
@@ -106,6 +108,31 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   return Exit::kWell;
 }
 
+Result<> check_gpu(const models::Config& model, const models::Preview& preview) {
+  fmt::print("{}", TRY(models::check(model, preview)));
+  if (model.max_batch > 1) {
+    fmt::print("curve    {} for `leash capacity --curve`\n", TRY(models::time_batches(model)));
+  }
+  return {};
+}
+
+// One GPU's fault does not hide another's.
+Result<> check_gpus(const models::Config& model, const models::Preview& preview) {
+  if (model.pod.empty()) return check_gpu(model, preview);
+  std::vector<std::string> failed;
+  for (const models::Config& gpu : model.each_gpu()) {
+    fmt::print("gpu      {}\n", gpu.url.text());
+    if (const Result<> checked = check_gpu(gpu, preview); !checked) {
+      fmt::print("failed   {}\n", checked.error().message);
+      failed.push_back(gpu.url.text());
+    }
+    fmt::print("\n");
+  }
+  if (failed.empty()) return {};
+  return fail("{} of {} GPUs failed, as is told above: {}", failed.size(), model.pod.size(),
+              fmt::join(failed, ", "));
+}
+
 void add_server_command(CLI::App& app) {
   const auto replay = std::make_shared<ReplayFlags>();
   const auto serve = [replay](const host::ServerConfig& config) {
@@ -114,11 +141,7 @@ void add_server_command(CLI::App& app) {
   const auto preview = std::make_shared<models::Preview>();
   const auto check = [=](const host::ServerConfig& config) -> Result<Exit> {
     TRY(check_key_against_service("/var/lib/leash-server", config.membership));
-    fmt::print("{}", TRY(models::check(config.model, *preview)));
-    if (config.model.max_batch > 1) {
-      fmt::print("curve    {} for `leash capacity --curve`\n",
-                 TRY(models::time_batches(config.model)));
-    }
+    TRY(check_gpus(config.model, *preview));
     return Exit::kWell;
   };
   CLI::App& server = add_node_command(

@@ -115,8 +115,13 @@ struct Output {
 struct Config {
   // It reads the file each time, since keys are renewed while a server runs. Empty: none.
   [[nodiscard]] std::string api_key() const;
+  // Likewise, as a header's value. The file may name another scheme before the key.
+  [[nodiscard]] std::string authorization(std::string_view usual_scheme) const;
+  // One for each address, with that as its `url`.
+  [[nodiscard]] std::vector<Config> each_gpu() const;
 
   Url url;
+  std::vector<Url> pod;  // If there are several GPUs, the address of each.
   std::string api_key_file;
   std::string first_api_key;  // For while that file holds none.
   std::string ca_file;        // Empty: the system's authorities.

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "config/document.h"
 #include "io/loop.h"
@@ -12,12 +13,18 @@
 
 namespace leash::models {
 
+class EarlyInputs;
+
 Config read_config(config::Table model);
 
 // Keeps one connection and one thread for each slot, and calls its listener on `loop`. A model that
 // is down is no error: it becomes ready when it can. Destroy it on the loop's thread, or while the
-// loop is not running.
-std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop);
+// loop is not running. With no `early`, it has a decoder of its own.
+std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop,
+                                       std::shared_ptr<EarlyInputs> early = {});
+// Likewise, for each of the config's GPUs.
+std::vector<std::unique_ptr<server::Model>> connect_each(const Config& config, int slots,
+                                                         io::Loop& loop);
 
 // Calls the model, and tells what went in and came out, or what does not match.
 Result<std::string> check(const Config& config, const Preview& wanted = {});

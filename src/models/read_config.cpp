@@ -238,38 +238,86 @@ Output read_output(config::Table table) {
 Result<std::string> read_api_key(const std::string& file) {
   if (file.empty()) return "";
   constexpr int kMaxBytes = 8192;
-  std::string key;
-  std::string more;
   std::ifstream stream(file);
-  stream.width(kMaxBytes);
-  stream >> key;
-  stream.width(1);
-  stream >> more;
+  const auto next_word = [&] {
+    std::string word;
+    stream.width(kMaxBytes);
+    stream >> word;
+    return word;
+  };
+  std::string key = next_word();
   if (constexpr std::string_view kMark = "\xEF\xBB\xBF"; key.starts_with(kMark)) {
     key.erase(0, kMark.size());
   }
+  const std::string scheme = key == "Bearer" || key == "Api-Key" ? key + " " : "";
+  if (!scheme.empty()) key = next_word();
   const auto is_visible = [](char letter) { return letter > ' ' && letter <= '~'; };
-  if (key.empty() || !more.empty() || !std::ranges::all_of(key, is_visible)) {
-    return fail("{} must be a readable file that holds only the key", file);
+  if (key.empty() || !next_word().empty() || !std::ranges::all_of(key, is_visible)) {
+    return fail("{} must be a readable file that holds only KEY, or Bearer KEY", file);
   }
-  return key;
+  return scheme + key;
+}
+
+std::vector<Url> read_urls(config::Table model) {
+  constexpr std::size_t kMaxGpus = 64;
+  const bool is_list = model.has("urls");
+  const std::string_view key = is_list ? "urls" : "url";
+  if (is_list && model.has("url")) model.refuse("url", "write either url or urls");
+  model.require(key, R"("ws://127.0.0.1:8000")");
+  const std::vector<std::string> texts = is_list ? model.texts(key) : std::vector{model.text(key)};
+  if (texts.empty() || texts.size() > kMaxGpus) {
+    model.refuse(key, fmt::format("list 1 to {} addresses, one for each GPU", kMaxGpus));
+    return {Url{}};
+  }
+  std::vector<Url> urls;
+  for (const std::string& text : texts) {
+    const Result<Url> url = parse_url(text);
+    if (!url) {
+      const std::string which = is_list ? fmt::format("address {}: ", urls.size() + 1) : "";
+      if (model.has(key)) model.refuse(key, which + url.error().message);
+      return {Url{}};
+    }
+    if (std::ranges::count(urls, url->text(), &Url::text) > 0) {
+      model.refuse(key, fmt::format("{} is listed twice; give each GPU an address of its own, and "
+                                    "set `slots` if one runs several calls at once",
+                                    url->text()));
+    } else if (!urls.empty() && url->protocol != urls.front().protocol) {
+      model.refuse(key, fmt::format("{} has another protocol than {}; give it a server of its own",
+                                    url->text(), urls.front().text()));
+    }
+    urls.push_back(*url);
+  }
+  return urls;
 }
 
 }  // namespace
 
-std::string Config::api_key() const { return read_api_key(api_key_file).value_or(first_api_key); }
+std::string Config::api_key() const {
+  const std::string header = authorization("Bearer");
+  return header.substr(header.find(' ') + 1);
+}
+
+std::string Config::authorization(std::string_view usual_scheme) const {
+  const std::string key = read_api_key(api_key_file).value_or(first_api_key);
+  return key.empty() || key.find(' ') != key.npos ? key : fmt::format("{} {}", usual_scheme, key);
+}
+
+std::vector<Config> Config::each_gpu() const {
+  std::vector<Config> each(std::max<std::size_t>(pod.size(), 1), *this);
+  for (std::size_t gpu = 0; gpu < pod.size(); ++gpu) each[gpu].url = pod[gpu];
+  return each;
+}
 
 Config read_config(config::Table model) {
-  model.require("url", R"("ws://127.0.0.1:8000")");
-  const Result<Url> url = parse_url(model.text("url"));
-  if (!url && model.has("url")) model.refuse("url", url.error().message);
-  Config config{.url = url.value_or(Url{})};
+  const std::vector<Url> urls = read_urls(model);
+  Config config{.url = urls.front()};
+  if (urls.size() > 1) config.pod = urls;
   config.api_key_file = model.path("api_key_file");
   const Result<std::string> api_key = read_api_key(config.api_key_file);
   if (!api_key) model.refuse("api_key_file", api_key.error().message);
   config.first_api_key = api_key.value_or("");
   config.ca_file = model.path("ca_file");
-  if (!config.ca_file.empty() && !config.url.tls) {
+  if (!config.ca_file.empty() && std::ranges::none_of(urls, &Url::tls)) {
     model.refuse("ca_file", "it needs a url that starts with wss or https");
   }
   config.version = model.text("version");

@@ -12,6 +12,13 @@ std::string text_of(const UriTextRangeA& range) { return {range.first, range.aft
 
 }  // namespace
 
+std::string Url::text() const {
+  const char* scheme = protocol == Protocol::kGroot    ? "tcp"
+                       : protocol == Protocol::kOpenpi ? "ws"
+                                                       : "http";
+  return fmt::format("{}{}://{}{}", scheme, tls ? "s" : "", authority, path);
+}
+
 Result<Url> parse_url(const std::string& text) {
   constexpr std::size_t kMaxBytes = 2048;
   const auto misshapen = [] {

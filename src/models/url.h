@@ -19,6 +19,7 @@ struct Url {
   std::string path;   // With no slash at its end. For KServe it names the model.
   std::string model;  // That name alone.
 
+  [[nodiscard]] std::string text() const;
   // Its protocol ties each reply to its request, whatever the model does.
   [[nodiscard]] bool has_ids() const { return protocol != Protocol::kOpenpi; }
 };

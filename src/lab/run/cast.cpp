@@ -19,27 +19,27 @@ namespace leash::lab {
 namespace {
 
 // It is woken by the station's loop.
-std::shared_ptr<Gpu> make_gpu(Station& station, NodeIndex node) {
+std::shared_ptr<Gpu> make_gpu(Station& station, const Adapters& adapters, NodeIndex node) {
   struct Woken {
-    Woken(Station& station, NodeIndex node)
+    Woken(Station& station, NodeIndex node, Gpu::Load load)
         : gpu(station.scenario, node,
               station.scenario.nodes[node].seed + station.site.state(station.node).lives,
-              adapter_for(station.scenario, node, station.loop),
+              std::move(load),
               [this] { timer.set(gpu.next_timer()); }),
           timer(station.loop, [this, &station] { gpu.on_timer(station.clock.now()); }) {}
 
     Gpu gpu;
     io::Timer timer;
   };
-  const auto woken = std::make_shared<Woken>(station, node);
+  const auto woken = std::make_shared<Woken>(station, node, adapters(node));
   return {woken, &woken->gpu};
 }
 
 }  // namespace
 
 Result<std::shared_ptr<server::Model>> open_model(Station& station) {
-  TRY(check_model_url(station.scenario.server_group(station.node)));
-  return make_gpu(station, station.node);
+  const Adapters adapters = TRY(adapters_for(station.scenario, station.node, station.loop));
+  return make_gpu(station, adapters, station.node);
 }
 
 Result<records::Writer> open_records(const Station& station) {
@@ -93,8 +93,8 @@ Result<> run_relay(Station& station, const ops::Port* http) {
 
 Result<> run_server(Station& station) {
   auto records = TRY(open_records(station));
-  TRY(check_model_url(station.scenario.server_group(station.node)));
-  Pod pod(station.scenario, station.node, records, std::bind_front(make_gpu, std::ref(station)));
+  const Adapters adapters = TRY(adapters_for(station.scenario, station.node, station.loop));
+  Pod pod(station.scenario, station.node, records, std::bind_front(make_gpu, std::ref(station), adapters));
   auto options = server_options(
       station.scenario, station.node, station.first_relays(),
       [&](NodeIndex relay) { return io::to_string(station.site.address_of(relay)); });

@@ -1,5 +1,7 @@
-// A scenario's server that reaches its model through a real adapter.
+// A scenario's server that reaches its models through a real adapter.
 #pragma once
+
+#include <functional>
 
 #include "io/loop.h"
 #include "lab/scenario/scenario.h"
@@ -7,11 +9,11 @@
 
 namespace leash::lab {
 
-Result<> check_model_url(const ServerGroup& group);
+using Adapters = std::function<Gpu::Load(NodeIndex gpu)>;
 
-// Each load connects to the group's model_url, which must have been checked, or else to a fake
-// model of its own on a free port. Empty if the group has no adapter. The loop keeps the server's
-// Node::clock, and it and `scenario` must outlive each Model.
-Gpu::Load adapter_for(const Scenario& scenario, NodeIndex gpu, io::Loop& loop);
+// For the GPUs of one server's process. Each load connects to the group's model_url, or else to a
+// fake model of its own on a free port. A group with no adapter gets empty loads. The loop keeps
+// the server's Node::clock, and it and `scenario` must outlive each Model.
+Result<Adapters> adapters_for(const Scenario& scenario, NodeIndex server, io::Loop& loop);
 
 }  // namespace leash::lab

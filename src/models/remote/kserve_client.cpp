@@ -167,8 +167,8 @@ class KserveClient final : public Client {
 
   Result<Response> exchange(Request& request, Duration timeout) {
     request.set(http::field::host, config_.url.authority);
-    if (const std::string key = config_.api_key(); !key.empty()) {
-      request.set(http::field::authorization, "Bearer " + key);
+    if (const std::string key = config_.authorization("Bearer"); !key.empty()) {
+      request.set(http::field::authorization, key);
     }
     request.prepare_payload();
     boost::beast::flat_buffer buffer;

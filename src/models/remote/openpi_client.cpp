@@ -119,9 +119,9 @@ class Websocket {
     stream_.auto_fragment(false);
     stream_.write_buffer_bytes(256 * 1024);
     stream_.read_message_max(kMaxReplyBytes);
-    if (const std::string key = config.api_key(); !key.empty()) {
+    if (const std::string key = config.authorization("Api-Key"); !key.empty()) {
       stream_.set_option(websocket::stream_base::decorator([key](websocket::request_type& request) {
-        request.set(beast::http::field::authorization, "Api-Key " + key);
+        request.set(beast::http::field::authorization, key);
       }));
     }
     websocket::response_type response;
@@ -131,8 +131,11 @@ class Websocket {
     });
     if (!upgraded && response.result_int() >= 300) {
       return fail(
-          "the websocket was refused with status {}: check model.url and model.api_key_file",
-          response.result_int());
+          "the websocket was refused with status {}: check model.url and model.api_key_file{}",
+          response.result_int(),
+          config.authorization("Api-Key").starts_with("Api-Key ")
+              ? ". If the model wants a bearer token, as vLLM does, write Bearer before the key"
+              : "");
     }
     return upgraded;
   }

@@ -17,7 +17,6 @@ constexpr Duration kCheckIfIdle = 10s;
 constexpr Duration kCheckIfInDoubt = 1s;
 // A version that has just changed may well be rolled back.
 constexpr Duration kNewVersionSettles = 1min;
-constexpr std::size_t kMostEarlyRows = 128;
 constexpr server::CallId kOwnCheck{std::uint64_t{1} << 63};
 
 // Triton, told to stop, refuses new connections, serves on over the old ones, and waits for them to
@@ -43,8 +42,11 @@ void watch_for_refusal(const Config& config, const std::stop_token& stop,
 // lend it.
 class RemoteModel final : public server::Model {
  public:
-  RemoteModel(Config config, int slots, io::Loop& loop)
-      : config_(std::move(config)), loop_(loop), states_(slots, State::kAwaited) {}
+  RemoteModel(Config config, int slots, io::Loop& loop, std::shared_ptr<EarlyInputs> early)
+      : config_(std::move(config)),
+        loop_(loop),
+        states_(slots, State::kAwaited),
+        early_(std::move(early)) {}
 
   void open(Instant, server::ModelListener& listener) override {
     listener_ = &listener;
@@ -60,7 +62,7 @@ class RemoteModel final : public server::Model {
           on_done({call, outputs}, states_[slot] != State::kReady);
         });
       };
-      slots_.emplace_back(config_, echoes_, early_, scout_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, echoes_, *early_, scout_, Slot::Events{ready, lost, done});
     }
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -84,7 +86,7 @@ class RemoteModel final : public server::Model {
     post([=, this] { on_done(ended, false); });
   }
 
-  void prepare(const wire::Observation& row) override { early_.prepare(row); }
+  void prepare(const wire::Observation& row) override { early_->prepare(row); }
 
   // No protocol can cancel, and closing the connection would not stop the work.
   void cancel(Instant, server::CallId) override {}
@@ -117,7 +119,7 @@ class RemoteModel final : public server::Model {
   }
 
   std::optional<wire::Observation> make_up_frame(std::size_t number) override {
-    if (number == 1) spdlog::info("trying the model's sizes of batch before joining the pool");
+    if (number == 1) spdlog::info("{}trying the model's sizes of batch before joining the pool", who_);
     return sample_observation(config_, number);
   }
 
@@ -189,7 +191,7 @@ class RemoteModel final : public server::Model {
   // Idle connections to such a model look well, so only an answer brings it back.
   void on_no_answer(std::string_view why) {
     answers_ = false;
-    if (serving_) spdlog::warn("the model is out of service: {}", why);
+    if (serving_) spdlog::warn("{}the model is out of service: {}", who_, why);
     leave();
     recheck_.set(loop_.clock().now() + kCheckIfInDoubt);
   }
@@ -225,7 +227,7 @@ class RemoteModel final : public server::Model {
     if (count(State::kReady) == 0 || !answers_) return leave();
     if (!is_news || (!serving_ && count(State::kAwaited) > 0)) return;
     serving_ = true;
-    spdlog::info("the model is ready, at version {:?}", version_);
+    spdlog::info("{}the model is ready, at version {:?}", who_, version_);
     last_complaint_.clear();
     listener_->on_model_ready(loop_.clock().now(), version_);
   }
@@ -287,7 +289,7 @@ class RemoteModel final : public server::Model {
     if (complaint == last_complaint_ || (serving_ && now < quiet_until_)) return;
     last_complaint_ = complaint;
     quiet_until_ = now + 1s;
-    spdlog::warn("{}", complaint);
+    spdlog::warn("{}{}", who_, complaint);
   }
 
   const Config config_;
@@ -307,8 +309,8 @@ class RemoteModel final : public server::Model {
                      [this] { on_no_answer("it has answered nothing for model.timeout_s"); }};
   io::Timer recheck_{loop_, [this] { recheck(); }};
   Echoes echoes_;
-  EarlyInputs early_{config_,
-                     std::min<std::size_t>(2 * states_.size() * config_.max_batch, kMostEarlyRows)};
+  const std::shared_ptr<EarlyInputs> early_;
+  const std::string who_ = config_.pod.empty() ? "" : config_.url.text() + ": ";  // For the log.
   std::deque<Ended> held_;
   std::string last_complaint_;
   Instant quiet_until_;
@@ -321,13 +323,24 @@ class RemoteModel final : public server::Model {
 
 }  // namespace
 
-std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop) {
+std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop, std::shared_ptr<EarlyInputs> early) {
   // Handing each call's tensors back to the kernel costs more in page faults than making them.
   // With a pad of their own size, a thread's heaps are never unmapped (journal/groot.md).
   constexpr int kHeapBytes = 64 * 1024 * 1024;
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TOP_PAD, kHeapBytes);
-  return std::make_unique<RemoteModel>(config, slots, loop);
+  if (!early) early = std::make_shared<EarlyInputs>(config, slots);
+  return std::make_unique<RemoteModel>(config, slots, loop, std::move(early));
+}
+
+std::vector<std::unique_ptr<server::Model>> connect_each(const Config& config, int slots,
+                                                         io::Loop& loop) {
+  const std::vector<Config> each = config.each_gpu();
+  const auto early = std::make_shared<EarlyInputs>(config, each.size() * slots);
+  std::vector<std::unique_ptr<server::Model>> gpus;
+  gpus.reserve(each.size());
+  for (const Config& gpu : each) gpus.push_back(connect(gpu, slots, loop, early));
+  return gpus;
 }
 
 }  // namespace leash::models
