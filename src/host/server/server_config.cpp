@@ -1,5 +1,6 @@
 #include "host/server/server_config.h"
 
+#include <algorithm>
 #include <boost/asio/ip/host_name.hpp>
 
 #include "host/console.h"
@@ -37,6 +38,8 @@ ServerConfig read_server_config(config::Table root) {
   Membership membership = read_membership(root, wire::Role::kServer);
   read_replica(root, membership.key.claim);
   const models::Config model = models::read_config(root.table("model"));
+  std::vector<std::string> gpu_names(model.pod.size());
+  std::ranges::transform(model.pod, gpu_names.begin(), &models::Url::text);
   return {.membership = membership,
           .options = {.name = membership.key.claim.node().name,
                       .relays = membership.relays,
@@ -47,7 +50,8 @@ ServerConfig read_server_config(config::Table root) {
                       .warn = warn,
                       .sites = membership.key.sites(),
                       .home = read_home(root, membership.key),
-                      .shadow = root.boolean("shadow", false)},
+                      .shadow = root.boolean("shadow", false),
+                      .gpu_names = std::move(gpu_names)},
           .http = read_address(root, "http", ""),
           .model = model};
 }

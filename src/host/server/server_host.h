@@ -14,7 +14,8 @@ class ServerHost : public NodeHost<server::Server> {
     io::NetworkStats network;
   };
 
-  // The models, one for each GPU, must outlive it. Each calls its listener on the loop, and the server then acts.
+  // The models, one for each GPU, must outlive it. Each calls its listener on the loop, and the
+  // server then acts.
   ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, const server::Options& options,
              const std::vector<server::Model*>& gpus)
       : NodeHost(loop, socket, std::move(key), options.warn, [&](io::SecureNetwork& network) {

@@ -24,8 +24,7 @@ std::shared_ptr<Gpu> make_gpu(Station& station, const Adapters& adapters, NodeIn
     Woken(Station& station, NodeIndex node, Gpu::Load load)
         : gpu(station.scenario, node,
               station.scenario.nodes[node].seed + station.site.state(station.node).lives,
-              std::move(load),
-              [this] { timer.set(gpu.next_timer()); }),
+              std::move(load), [this] { timer.set(gpu.next_timer()); }),
           timer(station.loop, [this, &station] { gpu.on_timer(station.clock.now()); }) {}
 
     Gpu gpu;
@@ -94,7 +93,8 @@ Result<> run_relay(Station& station, const ops::Port* http) {
 Result<> run_server(Station& station) {
   auto records = TRY(open_records(station));
   const Adapters adapters = TRY(adapters_for(station.scenario, station.node, station.loop));
-  Pod pod(station.scenario, station.node, records, std::bind_front(make_gpu, std::ref(station), adapters));
+  Pod pod(station.scenario, station.node, records,
+          std::bind_front(make_gpu, std::ref(station), adapters));
   auto options = server_options(
       station.scenario, station.node, station.first_relays(),
       [&](NodeIndex relay) { return io::to_string(station.site.address_of(relay)); });

@@ -109,7 +109,7 @@ struct Fault {
   std::optional<Duration> lasts;  // Absent: never undone.
   Duration every{};               // Zero: made once.
   std::string target_name;        // As written, such as "pool:20%".
-  NodeRange named;  // The nodes that it names.
+  NodeRange named;                // The nodes that it names.
   // Those that it strikes. They differ only at pods: see `strike_pods` in read_faults.cpp.
   NodeRange target;
   // Set for "relays:steering", to the part that follows, such as "25%". Then `target` is every

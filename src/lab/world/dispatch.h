@@ -44,6 +44,9 @@ inline server::Options server_options(const Scenario& scenario, NodeIndex node,
                                       const std::function<std::string(NodeIndex)>& address_of) {
   const ServerGroup& group = scenario.server_group(node);
   server::Options options{scenario.nodes[node].name, std::move(relays), group.slots, group.batch};
+  for (NodeIndex gpu = node; gpu < scenario.pod_of(node).end; ++gpu) {
+    options.gpu_names.push_back(scenario.nodes[gpu].name);
+  }
   options.sites = scenario.sites_of(node, address_of);
   if (!options.sites.empty()) options.home = scenario.places[scenario.nodes[node].place].name;
   return options;

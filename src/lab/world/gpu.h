@@ -75,7 +75,7 @@ class Gpu final : public server::Model, private server::ModelListener {
   std::shared_ptr<server::Model> model_;
   FakeModel* fake_ = nullptr;  // The same, if it is one.
   State state_ = State::kWell;
-  bool ended_ = false;                 // The model's process has, so it returns as a new load.
+  bool ended_ = false;                  // The model's process has, so it returns as a new load.
   std::optional<std::string> version_;  // While the model itself is ready.
   bool serving_ = false;                // As the listener last heard, with the version below.
   std::string told_;

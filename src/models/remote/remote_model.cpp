@@ -119,7 +119,8 @@ class RemoteModel final : public server::Model {
   }
 
   std::optional<wire::Observation> make_up_frame(std::size_t number) override {
-    if (number == 1) spdlog::info("{}trying the model's sizes of batch before joining the pool", who_);
+    if (number == 1)
+      spdlog::info("{}trying the model's sizes of batch before joining the pool", who_);
     return sample_observation(config_, number);
   }
 
@@ -323,7 +324,8 @@ class RemoteModel final : public server::Model {
 
 }  // namespace
 
-std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop, std::shared_ptr<EarlyInputs> early) {
+std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop,
+                                       std::shared_ptr<EarlyInputs> early) {
   // Handing each call's tensors back to the kernel costs more in page faults than making them.
   // With a pad of their own size, a thread's heaps are never unmapped (journal/groot.md).
   constexpr int kHeapBytes = 64 * 1024 * 1024;
