@@ -106,8 +106,9 @@ class SecureModel : public testing::Test {
       Request request;
       http::read(stream, buffer, request);
       const bool upgrade = beast::websocket::is_upgrade(request);
-      const bool known =
-          request[http::field::authorization] == (upgrade ? "Api-Key sesame" : "Bearer sesame");
+      const bool wants_bearer = !upgrade || request.target().ends_with("vllm");
+      const bool known = request[http::field::authorization] ==
+                         (wants_bearer ? "Bearer sesame" : "Api-Key sesame");
       if (upgrade && known) return talk_openpi(stream, request);
       http::response<http::string_body> response(
           known ? http::status::ok : http::status::unauthorized, 11,
@@ -137,6 +138,15 @@ TEST_F(SecureModel, AnswersOverTlsOnlyWithTheKey) {
     std::ofstream(config.api_key_file) << right;
     EXPECT_EQ(error_of(check(config)), "no error") << "a renewed key is read again";
   }
+}
+
+TEST_F(SecureModel, GetsABearerTokenIfTheKeysFileSaysSo) {
+  const Config config = config_for("wss://127.0.0.1", "vllm");
+  EXPECT_THAT(error_of(check(config)), HasSubstr("write Bearer before the key"));
+  std::ofstream(config.api_key_file) << "\xEF\xBB\xBF" "Bearer  sesame\r\n";
+  EXPECT_EQ(error_of(check(config)), "no error");
+  EXPECT_EQ(error_of(check(config_for("https://127.0.0.1"))), "no error");
+  EXPECT_EQ(config.api_key(), "sesame");
 }
 
 TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {

@@ -27,6 +27,50 @@ TEST(Scenario, AnEmptyFileIsTheEverydayFleet) {
   EXPECT_TRUE(scenario.timeline.empty());
 }
 
+TEST(Scenario, DealsGpusEvenlyToTheFewestPods) {
+  for (NodeIndex gpus = 1; gpus <= 40; ++gpus) {
+    const Scenario scenario =
+        parse_scenario(fmt::format("servers = {{count = {}, pod = 8}}", gpus)).value();
+    const NodeRange all = scenario.servers[0].nodes;
+    const NodeIndex fewest = (gpus + 7) / 8;
+    NodeIndex pods = 0;
+    for (NodeIndex gpu = all.first; gpu < all.end; ++gpu) {
+      const NodeRange pod = scenario.pod_of(gpu);
+      pods += scenario.has_process(gpu) ? 1 : 0;
+      EXPECT_TRUE(pod.contains(gpu) && all.contains(pod.first) && all.contains(pod.end - 1));
+      EXPECT_THAT(pod.size(), testing::AnyOf(gpus / fewest, (gpus + fewest - 1) / fewest));
+      EXPECT_EQ(scenario.nodes[gpu].clock.offset, scenario.nodes[pod.first].clock.offset);
+    }
+    EXPECT_EQ(pods, fewest);
+    EXPECT_EQ(scenario.slot_count(), gpus);
+  }
+  EXPECT_THAT(error_of("servers.pod = 0"), HasSubstr("pod"));
+}
+
+TEST(Scenario, AFaultsTargetCountsGpus) {
+  // For each of three pods of two: P if its process is struck, and m if only a model is.
+  const auto struck = [](std::string_view keys, std::string_view gpus) {
+    const Scenario scenario =
+        parse_scenario(fmt::format("servers = {{count = 6, pod = 2}}
+"
+                                   "faults = [{{at_s = 1, target = 'pool:{}', {}}}]",
+                                   gpus, keys))
+            .value();
+    std::string marks;
+    for (NodeIndex gpu = scenario.servers[0].nodes.first; gpu < scenario.nodes.size(); ++gpu) {
+      const Fault& fault = scenario.faults[0];
+      marks += fault.strikes(gpu) ? 'P' : fault.strikes_only_model(gpu) ? 'm' : '.';
+    }
+    return marks;
+  };
+  EXPECT_EQ(struck("kind = 'kill'", "0"), "m.....");
+  EXPECT_EQ(struck("kind = 'drain'", "1-2"), ".mm...");
+  EXPECT_EQ(struck("kind = 'pause'", "1-4"), ".mPPm.");
+  EXPECT_EQ(struck("kind = 'power_loss'", "100%"), "PPPPPP");
+  EXPECT_EQ(struck("kind = 'cut'", "1-2"), "PPPP..");
+  EXPECT_EQ(struck("kind = 'link', loss = 0.1", "5"), "....PP");
+}
+
 TEST(Scenario, OnlyABaseThatReadsNoDeadlineIsDrivenAsOneThatTimesOut) {
   const auto limits_on = [](const std::string& base) {
     return parse_scenario("limits.base_timeout_ms = 50\n[[robots]]\n" + base)
