@@ -82,7 +82,7 @@ Result<Exit> replay(std::uint64_t seed, const SimFlags& flags) {
   const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
   if (flags.shrink && compares(drawn.property)) {
     return fail(
-        "--shrink leaves out faults, so it goes only with --property recovery, orders or "
+        "--shrink leaves out faults, so it goes only with --property recovery, orders, pods or "
         "radios-and-places");
   }
   const search::Verdict verdict =

@@ -143,7 +143,8 @@ TEST_F(SecureModel, AnswersOverTlsOnlyWithTheKey) {
 TEST_F(SecureModel, GetsABearerTokenIfTheKeysFileSaysSo) {
   const Config config = config_for("wss://127.0.0.1", "vllm");
   EXPECT_THAT(error_of(check(config)), HasSubstr("write Bearer before the key"));
-  std::ofstream(config.api_key_file) << "\xEF\xBB\xBF" "Bearer  sesame\r\n";
+  std::ofstream(config.api_key_file) << "\xEF\xBB\xBF"
+                                        "Bearer  sesame\r\n";
   EXPECT_EQ(error_of(check(config)), "no error");
   EXPECT_EQ(error_of(check(config_for("https://127.0.0.1"))), "no error");
   EXPECT_EQ(config.api_key(), "sesame");

@@ -52,7 +52,7 @@ TEST(Scenario, AFaultsTargetCountsGpus) {
   const auto struck = [](std::string_view keys, std::string_view gpus) {
     const Scenario scenario =
         parse_scenario(fmt::format("servers = {{count = 6, pod = 2}}
-"
+                                   "
                                    "faults = [{{at_s = 1, target = 'pool:{}', {}}}]",
                                    gpus, keys))
             .value();

@@ -86,6 +86,23 @@ TEST(Pair, IsValidAndMixesLimitsInOneFleet) {
   EXPECT_GT(mixed, 100);
 }
 
+TEST(Trial, OfPodsIsValidAndStrikesSingleGpus) {
+  std::set<lab::FaultKind> kinds;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const auto scenario = lab::parse_scenario(draw_trial(seed, Property::kPods).text());
+    ASSERT_TRUE(scenario) << seed << ": " << scenario.error().message;
+    for (const lab::Fault& fault : scenario->faults) {
+      if (fault.strikes_only_model(fault.named.first)) kinds.insert(fault.kind);
+    }
+    for (const Property property : {Property::kPooling, Property::kBadGpu}) {
+      const Pair pair = draw_pair(property, seed);
+      EXPECT_TRUE(lab::parse_scenario(pair.reference)) << seed;
+      EXPECT_GT(lab::parse_scenario(pair.variant).value().servers[0].pod, 1) << seed;
+    }
+  }
+  EXPECT_EQ(kinds.size(), 5);
+}
+
 std::string fleet_of(std::string_view robots, std::string_view servers) {
   return fmt::format("warmup_s = 3\nduration_s = 6\nrobots = [{}]\nservers = [{}]", robots,
                      servers);

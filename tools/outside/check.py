@@ -10,6 +10,7 @@ In simulation:
   mixed     the same, with batches, tasks, pins and limits of each group's own
   stalled   drawn robots on every kind of base, which stall, freeze and lose power all the time
   placed    drawn sites with radios, lines and a far pool, each of which fails
+  pooled    mixed and placed fleets on pods, whose GPUs fail one by one
   tenth     bench/region.py's 1,000 robots at 12 sites, which lose a zone, a line, relays and cells
 
 As real processes, each fleet on cores of its own:
@@ -27,7 +28,7 @@ As real processes, each fleet on cores of its own:
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
   drawn-run the first tenth of the drawn fleets
-  mixed-run, stalled-run, placed-run   likewise
+  mixed-run, stalled-run, placed-run, pooled-run   likewise
 
 Example: tools/outside/check.py sim run --only relay-faults
 """
@@ -69,7 +70,7 @@ DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
             HERE / "scenarios/ramps.toml": (RAMP_CASES, "kept:0"),
             HERE / "scenarios/sites.toml": (SITE_CASES, "runners:0"),
             HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}
-DRAWN = ("drawn", "mixed", "stalled", "placed")
+DRAWN = ("drawn", "mixed", "stalled", "placed", "pooled")
 SIMULATED = ("doctored", "commands", "released", "sim", "tenth", *DRAWN)
 REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "loads",
         "served", "batched", "history", *(f"{kind}-run" for kind in DRAWN))

@@ -174,8 +174,8 @@ def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> N
         return
     pinned = [name for name, server in scenario.servers.items()
               if server["model_version"] == pin["model_version"]
-              and "reloaded_version" not in server
-              and micros(server["start_at_s"]) < since and not faults.troubled(name, since, end)]
+              and "reloaded_version" not in server and micros(server["start_at_s"]) < since
+              and not any(faults.troubled(each, since, end) for each in (name, f"{name}/model"))]
     robot.needless_fallbacks += bool(pinned) and not faults.held_up(since, end) and not any(
         faults.troubled(node, since, end) for node in (robot.name, *scenario.relays))
 
@@ -287,3 +287,6 @@ def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit)
         for span in robot.faults.throughout(node, (*ENDINGS, "pause", "cut"), start, end):
             if span.kind != "drain" and "from" not in span.fault:
                 robot.broke("P5: credited to a node that was away", first, f"{span.kind} of {node}")
+    if all(robot.faults.throughout(f"{gpu}/model", (*DEATHS, "pause"), start, end)
+           for gpu in robot.scenario.pods.get(credit.server, [credit.server])):
+        robot.broke("P5: credited to a node that was away", first, f"each GPU of {credit.server}")

@@ -15,10 +15,26 @@ KINDS = ("kill", "pause", "power_loss", "wipe", "drain", "cut", "link", "disk_st
 def draw(kind: str, seed: int, simulated: bool) -> str:
     if kind == "stalled":
         return _stalled(seed, simulated)
+    if kind == "pooled":
+        pod = random.Random(f"{seed} pod").choice([2, 4, 10])
+        return _placed(seed, pod) if seed % 3 == 0 else _odd(seed, True, simulated, pod)
     return _placed(seed) if kind == "placed" else _odd(seed, kind == "mixed", simulated)
 
 
-def _odd(seed: int, mixed: bool, simulated: bool) -> str:
+def _strike_gpus(seed: int, servers: list[Table], pod: int) -> list[Table]:
+    """Puts the servers in pods, and gives faults of some of their GPUs."""
+    if pod == 1:
+        return []
+    rng = random.Random(f"{seed} gpus")
+    for group in servers:
+        group.update(pod=pod, count=max(group["count"], 2))
+    return [dict(at_s=round(rng.uniform(4, 11), 3), for_s=rng.choice([0.01, 0.25, 1, 4]),
+                 kind=rng.choice(KINDS[:5]),
+                 target=f"{group['name']}:{rng.choice(['0', '1', '50%'])}")
+            for group in rng.choices(servers, k=rng.choice([1, 2, 5]))]
+
+
+def _odd(seed: int, mixed: bool, simulated: bool, pod: int = 1) -> str:
     """Faults end by 16 s. Any fleet drawn here has time for a plan, so it must drive after them."""
     rng = random.Random(seed)
     pick = rng.choice
@@ -82,6 +98,7 @@ def _odd(seed: int, mixed: bool, simulated: bool) -> str:
                 dict(model_version="none", fallback_version=pick(versions))]))
             faults.append(dict(at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.25, 4]),
                                kind=kind, target=target(robots), **extra.get(kind, {})))
+    faults += _strike_gpus(seed, servers, pod)
     return "\n".join([
         "# expect: first_back_s <= 2",
         "# expect: promises.ordered.plans >= 1",
@@ -154,7 +171,7 @@ def _stalled(seed: int, simulated: bool) -> str:
         *toml_tables("[[faults]]", faults), ""])
 
 
-def _placed(seed: int) -> str:
+def _placed(seed: int, pod: int = 1) -> str:
     """Sites on radios share a far pool, while cells, lines and nodes fail. Faults end by 15 s."""
     rng = random.Random(seed)
     pick = rng.choice
@@ -186,6 +203,7 @@ def _placed(seed: int) -> str:
                    dict(kind=pick(["power_loss", "pause"]), target=f"{site}-robots:0")]
     tables["faults"] = [dict(at_s=round(rng.uniform(4, 11), 3), for_s=pick([0.03, 1, 4])) | fault
                         for fault in rng.choices(faults, k=pick([1, 3, 8]))]
+    tables["faults"] += _strike_gpus(seed, tables["servers"], pod)
     return "\n".join([
         "# expect: first_back_s <= 2", "# expect: robots_never_driven <= 0", f"seed = {seed}",
         "warmup_s = 1", "duration_s = 22",

@@ -37,7 +37,7 @@ class Faults:
             cells = scenario.targets(row["node"]) if row["kind"] == "radio_down" else []
             for node in cells or [row["node"]]:
                 times[int(row["fault"]), node][int(row["undone"])].append(int(row["run_us"]))
-        targets = [set(scenario.targets(fault["target"])) for fault in scenario.faults]
+        targets = [scenario.struck(fault) for fault in scenario.faults]
         for (index, node), (made, undone) in times.items():
             fault = scenario.faults[index]
             if node not in targets[index]:

@@ -20,8 +20,10 @@ ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=1
               dwell_s=[0, 0], until_done=False, views_lead_ms=0, base="deadlines", limits={},
               base_limiter=True, base_link_ms=1, clock_drift_ppm=100, frame_kb=24, place=None)
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
-               dynamic_batch=1, model_url=None, place=None)
+               dynamic_batch=1, model_url=None, place=None, pod=1)
 PLACES = dict(relays=2, line_mbit_s=0, shares_servers=True)
+OF_A_PROCESS = ("kill", "wipe", "drain", "pause", "power_loss")
+OF_A_MODEL = ("slow", "rejects", "wrong_plans", "short_plans")
 RADIOS = dict(name="wifi", cells=20, rejoin_s=3, place=None)
 
 
@@ -74,6 +76,7 @@ class Scenario:
         relay_count = relays.get("count", 4) + len(relays.get("join_at_s", []))
         self.robots = _nodes([ROBOTS | group for group in top.get("robots", [{}])])
         self.servers = _nodes([SERVERS | group for group in top.get("servers", [{}])])
+        self.pods = _pods(self.servers)
         self.places = {place["name"]: PLACES | place for place in top.get("places", [])}
         self.relays = _nodes([dict(name=f"{name}-relays", count=place["relays"], place=name)
                               for name, place in self.places.items()]
@@ -108,10 +111,31 @@ class Scenario:
             return nodes[int(first):int(last or first) + 1]
         return nodes
 
+    def struck(self, fault: Table) -> set[str]:
+        """As the records name them. A GPU whose pod runs on is like pool:3/model."""
+        named = set(self.targets(fault["target"]))
+        if fault["kind"] in OF_A_MODEL:
+            return named
+        pods = [gpus for gpus in self.pods.values() if named.intersection(gpus)]
+        if fault["kind"] not in OF_A_PROCESS:
+            return named.union(*pods)
+        spared = {gpu for gpus in pods if not named.issuperset(gpus) for gpu in gpus}
+        return {f"{node}/model" if node in spared else node for node in named}
+
     def cells_of(self, group: Table) -> list[str]:
         """Those that the group's robots may be in."""
         return [name for name, radio in self.cells.items() if radio["place"] == group["place"]
                 and radio["name"] in group.get("radios", [radio["name"]])]
+
+
+def _pods(servers: dict[str, Table]) -> dict[str, list[str]]:
+    """The GPUs of each process, which has the name of its first."""
+    dealt: dict[tuple[str, int], list[str]] = {}
+    for name, group in servers.items():
+        pods = math.ceil(group["count"] / group["pod"])
+        pod = int(name.partition(":")[2]) * pods // group["count"]
+        dealt.setdefault((group["name"], pod), []).append(name)
+    return {gpus[0]: gpus for gpus in dealt.values()}
 
 
 def _slots(server: Table) -> int:

@@ -10,7 +10,7 @@
 
 namespace leash::search {
 
-// Each also asks that no promise breaks. All but the first and the last two compare two runs or two
+// Each also asks that no promise breaks. Those for which compares() is true compare two runs or two
 // groups.
 enum class Property : std::uint8_t {
   kRecovery,
@@ -23,17 +23,23 @@ enum class Property : std::uint8_t {
   kBatching,
   kBadServer,
   kRadiosAndPlaces,
-  kOrders
+  kOrders,
+  kPods,
+  kPooling,
+  kBadGpu
 };
 
-inline constexpr std::array<std::string_view, 11> kPropertyNames = {
-    "recovery",     "late-robots",       "useless-servers", "one-more-server",
-    "later-expiry", "bad-relay",         "pinned-robots",   "batching",
-    "bad-server",   "radios-and-places", "orders"};
-inline constexpr std::size_t kComparisons = kPropertyNames.size() - 3;
+inline constexpr std::array<std::string_view, 14> kPropertyNames = {
+    "recovery",  "late-robots",   "useless-servers", "one-more-server", "later-expiry",
+    "bad-relay", "pinned-robots", "batching",        "bad-server",      "radios-and-places",
+    "orders",    "pods",          "pooling",         "bad-gpu"};
+// Those that follow the first.
+inline constexpr std::size_t kComparisons =
+    static_cast<std::size_t>(Property::kRadiosAndPlaces) - 1;
 
 constexpr bool compares(Property property) {
-  return property != Property::kRecovery && property < Property::kRadiosAndPlaces;
+  return (property != Property::kRecovery && property < Property::kRadiosAndPlaces) ||
+         property > Property::kPods;
 }
 
 constexpr std::string_view name_of(Property property) {

@@ -36,7 +36,7 @@ struct Figure {
 
 double least_share_of_metres(Property property) {
   if (property == Property::kLateRobots || property == Property::kBadRelay ||
-      property == Property::kBadServer)
+      property == Property::kBadServer || property == Property::kBadGpu)
     return 95;
   return property == Property::kUselessServers ? 99 : 97;
 }
@@ -86,7 +86,8 @@ Result<std::vector<Figure>> measure(const Pair& pair, std::uint64_t seed,
   const double least = least_share_of_metres(pair.property);
   const double metres = percent(healthy_metres(variant), reference.metres);
   std::vector<Figure> figures{{"lost metres", "{:.1f}% of the metres", least, -1, {metres}}};
-  if (pair.property == Property::kBadRelay || pair.property == Property::kBadServer) {
+  if (pair.property == Property::kBadRelay || pair.property == Property::kBadServer ||
+      pair.property == Property::kBadGpu) {
     const double more_s = variant.wait_max_s - reference.wait_max_s;
     figures.push_back({"longer wait", "{:.1f} s more on the longest wait", 5, 1, {more_s}});
   } else if (pair.property == Property::kUselessServers) {

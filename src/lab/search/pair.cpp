@@ -65,11 +65,13 @@ struct Servers {
   int batch = 1;
   double batch_cost = 0.26;
   std::string_view model_version = "fake-1";
+  int pod = 1;
 
   [[nodiscard]] std::string text() const {
     Table table("[[servers]]");
     table.set("name", name);
     table.set("count", count);
+    if (pod > 1) table.set("pod", pod);
     table.set("slots", slots);
     table.set("model_version", model_version);
     table.set("median_ms", median_ms);
@@ -123,12 +125,15 @@ class PairDraw : private Dice {
   }
 
   Pair pair() {
-    // For each Property but the first.
+    // For each Property but the first, up to the next that compares nothing.
     constexpr std::array kChanges{&PairDraw::add_late_robots, &PairDraw::add_useless_servers,
                                   &PairDraw::add_server,      &PairDraw::extend_expiry,
                                   &PairDraw::spoil_relay,     &PairDraw::add_pinned_robots,
                                   &PairDraw::allow_batches,   &PairDraw::spoil_servers};
-    std::string change = (this->*kChanges.at(static_cast<std::size_t>(property_) - 1))();
+    std::string change = property_ == Property::kPooling ? form_pods()
+                         : property_ == Property::kBadGpu
+                             ? spoil_gpu()
+                             : (this->*kChanges.at(static_cast<std::size_t>(property_) - 1))();
     return {property_, property_ == Property::kPinnedRobots ? "" : reference_.text(),
             variant_.text(), std::move(change)};
   }
@@ -292,6 +297,41 @@ class PairDraw : private Dice {
     variant_.servers[0] = servers;
     variant_.servers[0].batch = 16;
     return "batch = 16 in place of 1";
+  }
+
+  // Most often a quick model that batches, with 3 to 20 robots for each GPU.
+  Servers& draw_gpus() {
+    Servers& gpus = reference_.servers[0];
+    if (chance(0.75)) {
+      gpus.slots = 1;
+      gpus.median_ms *= one_of({0.12, 0.2});
+      gpus.batch = one_of({5, 8, 16});
+      gpus.batch_cost = one_of({0.13, 0.26});
+      gpus.count = scattered(2, 10);
+      reference_.robots[0].count = gpus.count * scattered(3, 20);
+    }
+    return gpus;
+  }
+
+  std::string form_pods() {
+    const int count = draw_gpus().count;
+    variant_ = reference_;
+    const int pod = variant_.servers[0].pod = one_of({4, 8, 10});
+    return fmt::format("{} GPUs in pods of up to {}, and not each by itself", count, pod);
+  }
+
+  std::string spoil_gpu() {
+    Servers& gpus = draw_gpus();
+    gpus.count = std::min(gpus.count, 9);
+    gpus.pod = gpus.count + 1;
+    variant_ = reference_;
+    const std::string target = fmt::format("pool:{}", below(++variant_.servers[0].count));
+    const std::string_view kind = one_of({"kill", "pause", "rejects", "wrong_plans", "slow"});
+    Table fault = fault_of(kind, target);
+    if (kind == "slow") fault.set("factor", scattered(700.0, 2000.0) / gpus.median_ms);
+    fault.set("at_s", one_of({0, kFailsAtS}));
+    variant_.fault = fault.text();
+    return fmt::format("one more GPU in a pod of {}, with the fault {}", gpus.count, kind);
   }
 
   Property property_;

@@ -25,7 +25,7 @@ struct Search {
   std::uint64_t seeds = 1;
   unsigned jobs = 1;
   // Each seed is tried for each of these. If there are none, each is tried for kRecovery, and every
-  // fourth also for kRadiosAndPlaces and for one comparison, in turn.
+  // fourth also for kRadiosAndPlaces, kOrders, kPods and the comparisons, in turn.
   std::vector<Property> properties;
 
   [[nodiscard]] std::vector<Case> cases_of(std::uint64_t seed) const;

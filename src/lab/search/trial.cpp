@@ -25,21 +25,22 @@ struct Group {
 
 class Draw : private Dice {
  public:
-  Draw(std::uint64_t seed, bool with_media)
+  Draw(std::uint64_t seed, bool with_media, bool with_pods)
       : Dice("trial", seed),
         extras_("extras", seed),
         tasks_("tasks", seed),
         flaws_("flaws", seed),
         bases_("bases", seed),
         spells_("spells", seed),
-        holds_("holds", seed) {
+        holds_("holds", seed),
+        with_pods_(with_pods) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
     rough_ = chance(0.4);
     if (with_media) draw_landscape(seed);
     draw_limits();
-    draw_robots("pickers", rough_ ? scattered(12, 40) : scattered(1, 16), false);
+    draw_robots("pickers", rough_ ? scattered(12, with_pods ? 80 : 40) : scattered(1, 16), false);
     if (chance(0.4)) draw_robots("dwellers", scattered(1, 12), true);
     draw_relays();
     draw_servers();
@@ -48,6 +49,7 @@ class Draw : private Dice {
     while (tasks_.chance(0.3)) draw_order();
     while (extras_.chance(0.2)) draw_overload();
     while (spells_.chance(0.4)) draw_bad_spell();
+    while (with_pods && chance(0.7)) draw_gpu_fault();
     while (landscape_ && landscape_->dice().chance(0.6)) {
       Table fault = landscape_->draw_fault();
       add_at_any_time(fault, landscape_->dice(), 0.05, 10.0);
@@ -149,24 +151,30 @@ class Draw : private Dice {
 
   void draw_servers() {
     const double per_robot = scattered(rough_ ? 1.0 : 0.3, 6.0);
-    const int slots = std::max(1, static_cast<int>(per_robot * robots_.front().count));
+    // A quick model that batches carries about ten robots on each GPU.
+    quick_ = with_pods_ && chance(0.7);
+    const int slots =
+        std::max(with_pods_ ? 2 : 1,
+                 static_cast<int>(per_robot * robots_.front().count) / (quick_ ? 10 : 1));
     draw_pool("pool", slots);
     if (chance(0.3)) draw_pool("spare", 1 + slots / 4);
   }
 
   void draw_pool(std::string_view name, int slots) {
     Table table("[[servers]]");
-    const int each = table.set("slots", one_of({1, 1, 2, 4}));
+    if (with_pods_) table.set("pod", one_of({2, 4, 8, 10}));
+    const int each = table.set("slots", quick_ ? 1 : one_of({1, 1, 2, 4}));
     servers_.push_back({table.set("name", name), table.set("count", (slots + each - 1) / each)});
     table.set("model_version", fmt::format("{}-1", name));
     // The healthy fleet can drive: an answer is in time unless it is far out on the curve.
     const double sigma = table.set("sigma", rough_ ? 0.12 : 0.04);
     const double longest_ms = (budget_ms_ - delays_ms_ - 25) / std::exp((rough_ ? 2 : 5) * sigma);
-    medians_ms_.push_back(table.set("median_ms", longest_ms * one_of({1.0, 1.0, 0.8, 0.5, 0.2})));
+    const double share = quick_ ? one_of({0.1, 0.15, 0.25}) : one_of({1.0, 1.0, 0.8, 0.5, 0.2});
+    medians_ms_.push_back(table.set("median_ms", longest_ms * share));
     table.set("tail_share", rough_ ? one_of({0.02, 0.05}) : 0.0);
     table.set("cancel_step_ms", one_of({35, 35, 0}));
-    if (extras_.chance(0.3)) {
-      table.set("batch", extras_.one_of({2, 4, 16}));
+    if (quick_ || extras_.chance(0.3)) {
+      table.set("batch", quick_ ? one_of({5, 8, 16}) : extras_.one_of({2, 4, 16}));
       table.set("batch_cost", extras_.one_of({0.0, 0.05, 0.26}));
       draw_flaws(table, name);
     }
@@ -305,6 +313,16 @@ class Draw : private Dice {
     add_at_any_time(pin, spells_, 8.0, 21.0);
   }
 
+  // A pause may outlast an adapter's patience.
+  void draw_gpu_fault() {
+    const int group = below(servers_.size());
+    const int gpu = below(servers_[group].count);
+    const std::string target = fmt::format("{}:{}", servers_[group].name, gpu);
+    Table fault = chance(0.3) ? server_fault_of(*this, target, medians_ms_[group])
+                              : fault_of(one_of({"kill", "pause", "power_loss", "drain"}), target);
+    add_at_any_time(fault, *this, 0.05, 18.0);
+  }
+
   void draw_speed_limit() {
     Table table = fault_of("speed_limit", robots_[extras_.below(robots_.size())].name);
     table.set("to", extras_.one_of({0.0, 0.1, 0.5, 0.9}));
@@ -385,6 +403,8 @@ class Draw : private Dice {
   Dice bases_;
   Dice spells_;
   Dice holds_;
+  const bool with_pods_;
+  bool quick_ = false;
   bool says_done_ = tasks_.chance(0.4);
   std::optional<Landscape> landscape_;
   Trial trial_;
@@ -428,7 +448,8 @@ std::string Trial::text() const {
 
 Trial draw_trial(std::uint64_t seed, Property property) {
   if (property == Property::kOrders) return draw_order_trial(seed);
-  return Draw(seed, property == Property::kRadiosAndPlaces).trial();
+  if (property == Property::kPods) return Draw(seed, Dice("pods", seed).chance(0.25), true).trial();
+  return Draw(seed, property == Property::kRadiosAndPlaces, false).trial();
 }
 
 }  // namespace leash::search
