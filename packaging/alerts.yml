@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no warm model, or hears no relay."
 
+      - alert: LeashGpuNotServing
+        expr: leash_gpu_state{state="serving"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The GPU {{ $labels.gpu }} of {{ $labels.instance }} is cold, hung, slow or failing.
+
       - alert: LeashKeysRefused
         expr: rate(leash_network_refused_handshakes_total[5m]) > 0
         for: 10m

@@ -71,7 +71,7 @@ void add_capacity(CLI::App& app) {
                      "The fleet, its servers and its limits; by default, the everyday fleet");
   command
       .add_option("--servers", flags->question.pools,
-                  "Pool sizes to try; by default, the scenario's")
+                  "Numbers of GPUs to try; by default, the scenario's")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::Range(1, 1'000'000));
@@ -89,6 +89,8 @@ void add_capacity(CLI::App& app) {
   command.add_option("--unit", flags->latencies.unit, "Their unit, unless the file states it")
       ->check(CLI::IsMember({"ms", "s", "us", "ns"}))
       ->needs(latencies);
+  command.add_option("--pod", flags->question.pod, "The most GPUs behind one server")
+      ->check(CLI::Range(1, lab::kMaxPod));
   command.add_option("--batch", flags->question.batching.batch, "The most frames in one call")
       ->check(CLI::Range(1, lab::kMaxBatch));
   auto* cost =

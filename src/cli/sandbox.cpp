@@ -1,4 +1,5 @@
 // A throwaway site in one folder: keys, configs, a relay, a server, an archive and the live page.
+#include <fmt/ranges.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -33,7 +34,7 @@ constexpr const char* kSandboxKeyring = "sandbox-keyring.toml";
 
 struct SandboxFlags {
   fs::path folder;
-  std::string model = "ws://127.0.0.1:8000";
+  std::vector<std::string> models{"ws://127.0.0.1:8000"};
   std::string address = "127.0.0.1:7300";
   std::string archive;
   int robots = 1;
@@ -62,14 +63,16 @@ Result<std::map<std::string, ConfigKeys>> config_keys(const SandboxFlags& flags)
   TRY(check_name("--archive", flags.archive));
   const std::string address = fmt::format("{:?}", flags.address);
   const std::string relays = "[" + address + "]";
-  std::map<std::string, ConfigKeys> kinds{
-      {"relay",
-       {{"name", R"("sandbox")"},
-        {"address", address},
-        {"listen", address},
-        {"keyring", fmt::format("\"{}\"", kSandboxKeyring)}}},
-      {"server", {{"relays", relays}, {"model.url", fmt::format("{:?}", flags.model)}}},
-      {"robot", {{"relays", relays}, {"log.keep_days", "7"}}}};
+  std::map<std::string, ConfigKeys> kinds{{"relay",
+                                           {{"name", R"("sandbox")"},
+                                            {"address", address},
+                                            {"listen", address},
+                                            {"keyring", fmt::format("\"{}\"", kSandboxKeyring)}}},
+                                          {"server", {{"relays", relays}}},
+                                          {"robot", {{"relays", relays}, {"log.keep_days", "7"}}}};
+  const std::string models = fmt::format("{:?}", fmt::join(flags.models, ", "));
+  const bool is_pod = flags.models.size() > 1;
+  kinds["server"][is_pod ? "model.urls" : "model.url"] = is_pod ? "[" + models + "]" : models;
   if (flags.pretend) kinds["robot"]["hardware"] = R"("pretend")";
   if (!flags.archive.empty()) {
     if (const auto split = io::split_address(flags.archive); !split)
@@ -286,7 +289,9 @@ void add_sandbox(CLI::App& app) {
       "leash sandbox site --pretend --set server.model.image.width=96",
       [flags] { return run_sandbox(*flags); });
   command.add_option("FOLDER", flags->folder, "For the keys, configs and logs")->required();
-  command.add_option("--model", flags->model, "Your model's URL")->capture_default_str();
+  command.add_option("--model", flags->models, "Your model's URL; repeat it for each GPU of a pod")
+      ->allow_extra_args(false)
+      ->capture_default_str();
   command.add_option("--robots", flags->robots, "How many robots get a key and a config")
       ->check(CLI::Range(1, 100))
       ->capture_default_str();

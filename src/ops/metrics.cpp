@@ -71,6 +71,45 @@ class Exposition {
   std::map<std::pair<std::string, Labels>, std::size_t> places_;  // In their family.
 };
 
+void add_call_times(Exposition& metrics, const std::string& name, const auto& model,
+                    Exposition::Labels labels = {}) {
+  labels.push_back({"frames", ""});
+  for (std::size_t i = 0; i < model.call_times.size(); ++i) {
+    labels.back().value = std::to_string(i == 0 ? 1 : (i + 1) * model.copies + model.known_rows);
+    metrics.add(name, "The median time of a call with so many frames. 0: unknown.",
+                to_seconds(model.call_times[i]), labels);
+  }
+}
+
+void add_pod(Exposition& metrics, const server::View& pod) {
+  metrics.add("pod_queued_frames", "Frames that wait for a GPU.", pod.queued);
+  metrics.add("pod_wait_seconds", "Their mean wait, of late.", to_seconds(pod.mean_wait));
+  metrics.add("pod_credit_slots", "The slots that relays may book.", pod.credit);
+  metrics.add("pod_overdrawn_frames_total", "Frames that came beyond their relay's credit.",
+              pod.overdrawn);
+  // Indexed by server::GpuView::State.
+  constexpr std::array kStates{"serving", "cold", "hung", "slow", "failing"};
+  for (const server::GpuView& gpu : pod.gpus) {
+    const Exposition::Labels::value_type name{"gpu", gpu.name};
+    for (std::size_t state = 0; state < kStates.size(); ++state) {
+      metrics.add("gpu_state", "1 for the state that the GPU is in.",
+                  state == static_cast<std::size_t>(gpu.state), {name, {"state", kStates[state]}});
+    }
+    metrics.add("gpu_model_info", "The model on the GPU.", 1,
+                {name, {"model_version", as_text(gpu.model_version)}});
+    add_call_times(metrics, "gpu_call_seconds", gpu, {name});
+    metrics.add("gpu_calls_total", "Calls that held robots' frames.", gpu.calls, {name});
+    for (const auto& [outcome, count] :
+         {std::pair{"answered", gpu.answered}, {"failed", gpu.failed}}) {
+      metrics.add("gpu_frames_total", "Robots' frames by outcome.", count,
+                  {name, {"outcome", outcome}});
+    }
+    metrics.add("gpu_work_seconds_total", "Slot time at work.", to_seconds(gpu.worked), {name});
+    metrics.add("gpu_gather_seconds_total", "Time idle while frames waited for a batch to fill.",
+                to_seconds(gpu.gathered), {name});
+  }
+}
+
 void add_network(Exposition& metrics, const io::NetworkStats& network) {
   metrics.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
   metrics.add("network_sent_bytes_total", "Bytes of datagrams sent.", network.bytes_out);
@@ -353,11 +392,8 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
   metrics.add("server_model_info", "The model behind the server.", 1,
               {{"model_version", as_text(view.model_version)}});
   metrics.add("server_slots", "Calls that its model runs at once.", view.slots);
-  for (std::size_t i = 0; i < view.call_times.size(); ++i) {
-    const std::size_t rows = i == 0 ? 1 : (i + 1) * view.copies + view.known_rows;
-    metrics.add("server_call_seconds", "The median time of a call with so many frames. 0: unknown.",
-                to_seconds(view.call_times[i]), {{"frames", std::to_string(rows)}});
-  }
+  add_call_times(metrics, "server_call_seconds", view);
+  if (!view.gpus.empty()) add_pod(metrics, view);
   metrics.add("server_busy_slots", "Slots at work.", view.busy_slots);
   metrics.add("server_relays", "Relays that it hears.", view.relays);
   metrics.add("server_work_seconds_total", "Slot time at work.", to_seconds(view.worked));

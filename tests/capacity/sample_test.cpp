@@ -34,6 +34,16 @@ TEST(Sample, KeepsEnoughSlotsForEachPinnedVersion) {
   EXPECT_THAT(sample_shape(fleet, 500, false).servers, ElementsAre(80, 80));
 }
 
+TEST(Sample, HasPodsAboutAsLargeAsTheFleets) {
+  const auto fleet = lab::parse_scenario("servers = {median_ms = 40, batch = 16}").value();
+  EXPECT_LT(sample_shape(fleet, 60, false, 1500ms).servers[0], 10);
+  for (const std::int64_t gpus : {12, 60, 61}) {
+    const std::int64_t sample =
+        sample_shape(with_pods(fleet, 12).value(), gpus, false, 1500ms).servers[0];
+    EXPECT_THAT(sample, testing::AllOf(testing::Ge(10), testing::Le(12))) << gpus;
+  }
+}
+
 TEST(Sample, KeepsAFewServersOrRobotsThatCountForMuch) {
   const auto fast = lab::parse_scenario(R"(servers = [{name = "old", count = 199, median_ms = 400},
     {name = "new", count = 1, median_ms = 40, tail_from_ms = 55, batch = 32, batch_cost = 0.05}])")

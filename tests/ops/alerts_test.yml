@@ -13,6 +13,8 @@ tests:
       - {series: 'leash_robot_missed_ticks{robot="r",instance="b"}', values: _x50 3x10}
       - {series: 'leash_fleet_robot_log_left_seconds{robot="r"}', values: 500000x60}
       - {series: 'leash_server_serving', values: 1x60}
+      - {series: 'leash_gpu_state{state="serving"}', values: 1x60}
+      - {series: 'leash_gpu_state{state="hung"}', values: 0x60}
       - {series: 'leash_network_refused_handshakes_total', values: 7x60}
       - {series: 'leash_fleet_verdict{level="short"}', values: 1x60}
       - {series: 'leash_fleet_verdict{level="fault"}', values: 0x60}
@@ -48,6 +50,7 @@ tests:
       - {series: 'leash_fleet_robot_log_left_seconds{robot="low"}', values: 100000x60}
       - {series: 'leash_fleet_robot_log_left_seconds{robot="lower"}', values: 3600x60}
       - {series: 'leash_server_serving', values: 0x60}
+      - {series: 'leash_gpu_state{state="serving"}', values: 0x60}
       - {series: 'leash_network_refused_handshakes_total', values: 0+1x60}
       - {series: 'leash_fleet_verdict{level="fault"}', values: 1x60}
       - {series: 'leash_fleet_finding{level="fault",cause="stalled"}', values: 1x60}
@@ -75,6 +78,7 @@ tests:
           - {labels: '{alertname="LeashRelayOverloaded"}', value: 1}
           - {labels: '{alertname="LeashServerNotServing"}', value: 1}
           - {labels: '{alertname="LeashKeysRefused"}', value: 1}
+          - {labels: '{alertname="LeashGpuNotServing"}', value: 1}
           - {labels: '{alertname="LeashFleetFault"}', value: 1}
           - {labels: '{alertname="LeashFleetWarning"}', value: 1}
           - {labels: '{alertname="LeashModelCallsWasted"}', value: 1}

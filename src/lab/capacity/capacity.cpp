@@ -345,6 +345,7 @@ Result<Answer> answer(Question question, int jobs) {
     if (!fleet) return fail("with --base {}: {}", question.base, fleet.error().message);
     question.fleet = *fleet;
   }
+  if (question.pod) question.fleet = TRY(with_pods(question.fleet, *question.pod));
   if (RoundTrips& round_trips = question.round_trips_ms; !round_trips.empty()) {
     round_trips = TRY(by_group(round_trips, question.fleet));
     question.fleet = TRY(with_round_trips(question.fleet, round_trips));

@@ -24,12 +24,13 @@ Result<RoundTrips> parse_round_trips(const std::vector<std::string>& items);
 struct Question {
   lab::Scenario fleet;
   std::vector<double> latencies_ms;  // Sorted. If there are any, they replace every server's own.
-  std::vector<std::int64_t> pools;   // In servers. Empty: the fleet's own.
+  std::vector<std::int64_t> pools;   // In GPUs. Empty: the fleet's own.
   double fresh_share = 0.9;          // The wanted one.
   Batching batching;
   std::vector<std::string> remarks;  // On how its input was read.
   std::string base;                  // If not empty, it replaces every robot's own.
   RoundTrips round_trips_ms;
+  std::optional<int> pod;  // It replaces every group's own.
 };
 
 struct AtExpiry {

@@ -126,6 +126,25 @@ double robots_carried(const lab::ServerGroup& group, Duration expiry) {
   return group.real_slots() * rows * std::max(to_seconds(expiry) / seconds - 1, 0.01);
 }
 
+double pods_of(const lab::ServerGroup& group, std::int64_t gpus) {
+  return std::ceil(static_cast<double>(gpus) / group.pod);
+}
+
+// The most by which a group's pods differ in size from the whole fleet's. Pods that are half as
+// large carry about 7% fewer robots for each GPU.
+double pods_misplaced(const lab::Scenario& fleet, const Shape& whole, const Shape& sample) {
+  constexpr double kMatters = 0.15;
+  double worst = 0;
+  for (std::size_t group = 0; group < fleet.servers.size(); ++group) {
+    if (sample.servers[group] == 0) continue;
+    const auto size = [&](std::int64_t gpus) {
+      return static_cast<double>(gpus) / pods_of(fleet.servers[group], std::max(gpus, 1L));
+    };
+    worst = std::max(worst, std::abs(size(whole.servers[group]) / size(sample.servers[group]) - 1));
+  }
+  return kMatters * worst;
+}
+
 // Each version that robots are pinned to is a pool by itself, and so is the rest.
 double pools_in(const lab::Scenario& fleet) {
   std::set<std::string_view> pins;
@@ -148,7 +167,13 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample, D
     slots += static_cast<double>(whole.servers[group] * servers.real_slots() *
                                  worth_of_slot(servers, expiry));
   }
-  return std::max({kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2),
+  // A smaller pod fills its batches less well.
+  double of_a_pod = 0;
+  for (std::size_t group = 0; group < whole.servers.size(); ++group) {
+    if (fleet.servers[group].pod == 1 || whole.servers[group] == 0) continue;
+    of_a_pod = std::max(of_a_pod, 1 / pods_of(fleet.servers[group], whole.servers[group]));
+  }
+  return std::max({of_a_pod, kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2),
                    kLeastSlots * pools_in(fleet) / slots});
 }
 
@@ -198,7 +223,7 @@ Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample,
                    }),
          misplaced(whole.servers, shape.servers, scale,
                    [&](std::size_t group) { return robots_carried(fleet.servers[group], expiry); }),
-         faults_misplaced(fleet, shape)});
+         faults_misplaced(fleet, shape), ample ? 0 : pods_misplaced(fleet, whole, shape)});
     if (off >= best_off) continue;
     best_off = off;
     best = std::move(shape);

@@ -140,6 +140,12 @@ Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& 
   return read_back(root);
 }
 
+Result<lab::Scenario> with_pods(const lab::Scenario& fleet, int gpus) {
+  toml::table root = toml::parse(fleet.text);
+  for (toml::table* keys : tables_in(root, "servers")) keys->insert_or_assign("pod", gpus);
+  return read_back(root);
+}
+
 Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kind) {
   constexpr Duration kUsualTimeout = 50ms;
   const bool times_out = kind == "timeout" || kind == "stamped";

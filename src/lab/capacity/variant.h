@@ -48,6 +48,9 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
 // Every server batches so. A curve also sets its median, and its other times move in proportion.
 Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& batching);
 
+// Every group of servers is dealt to pods of at most so many GPUs.
+Result<lab::Scenario> with_pods(const lab::Scenario& fleet, int gpus);
+
 // Every robot has that kind of base. One that needs a timeout keeps the scenario's, or gets 50 ms.
 Result<lab::Scenario> with_base(const lab::Scenario& fleet, std::string_view kind);
 

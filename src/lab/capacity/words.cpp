@@ -1,6 +1,7 @@
 // An answer for a person, and for a program.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -39,8 +40,13 @@ std::string percent(double share) {
   return fmt::format("{:.1f}%", std::floor(share * 1000 + 1e-6) / 10);
 }
 
-std::string servers_in(const Outcome& outcome) {
-  return fmt::format("{} server{}", outcome.servers, outcome.servers == 1 ? "" : "s");
+bool has_pods(const lab::Scenario& fleet) {
+  return std::ranges::any_of(fleet.servers, [](const auto& group) { return group.pod > 1; });
+}
+
+std::string servers_in(const lab::Scenario& fleet, const Outcome& outcome) {
+  return fmt::format("{} {}{}", outcome.servers, has_pods(fleet) ? "GPU" : "server",
+                     outcome.servers == 1 ? "" : "s");
 }
 
 std::string verdict_on(const AtExpiry& at, double wanted, const lab::Scenario& fleet) {
@@ -57,11 +63,11 @@ std::string verdict_on(const AtExpiry& at, double wanted, const lab::Scenario& f
   }
   if (!at.reachable) {
     return fmt::format("  No pool gives {}. The most is {}, and about {} would give {}.\n", share,
-                       most, servers_in(at.fewest), percent(at.fewest.fresh_share));
+                       most, servers_in(fleet, at.fewest), percent(at.fewest.fresh_share));
   }
   return fmt::format(
-      "  {} needs about {}. The most that any pool gives is {}.\n{}", share, servers_in(at.fewest),
-      most,
+      "  {} needs about {}. The most that any pool gives is {}.\n{}", share,
+      servers_in(fleet, at.fewest), most,
       at.most_share - wanted < kNearlyMost
           ? "  So near the most, more servers change little, and that number is rough.\n"
           : "");
@@ -80,7 +86,7 @@ Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
 }  // namespace
 
 std::string to_text(const Answer& answer) {
-  const auto& [fleet, latencies, pools, wanted, batching, on_input, base, round_trips] =
+  const auto& [fleet, latencies, pools, wanted, batching, on_input, base, round_trips, pod] =
       answer.question;
   std::string text =
       fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
@@ -88,6 +94,10 @@ std::string to_text(const Answer& answer) {
   text += fmt::format("Bases: {}.\n", fmt::join(bases_in(fleet), ", "));
   for (const auto& [group, ms] : round_trips)
     text += fmt::format("The round trip from the relays to {} is {:g} ms.\n", group, ms);
+  for (const lab::ServerGroup& group : fleet.servers) {
+    if (group.pod == 1) continue;
+    text += fmt::format("The GPUs of {} stand in pods of up to {}.\n", group.name, group.pod);
+  }
   if (!latencies.empty()) {
     text += fmt::format(
         "Measured latencies: {}. Half are within {:g} ms, and 99% within {:g} ms.\n",
@@ -99,7 +109,8 @@ std::string to_text(const Answer& answer) {
   }
   for (const AtExpiry& at : answer.expiries) {
     text += fmt::format("\nPlans expire after {:g} ms\n", audit::to_ms(at.expiry));
-    text += "  servers   fresh share   fleet km an hour   m per server-second\n";
+    text += fmt::format("{:>9}   fresh share   fleet km an hour   m per server-second\n",
+                        has_pods(fleet) ? "GPUs" : "servers");
     std::vector<Outcome> rows = at.pools;
     if (at.fewest.servers > 0 && std::ranges::count(pools, at.fewest.servers) == 0)
       rows.push_back(at.fewest);

@@ -39,6 +39,13 @@ def test_a_robot_drives_on_what_it_writes_and_nothing_outlives_it(site):
     assert get(address, "/healthz")[0] == 0
 
 
+def test_several_models_make_a_pod(site):
+    urls = [Kserve(slow(0, steady(0.5))).url for _ in range(2)]
+    start(site, "--address", f"127.0.0.1:{free_port()}", "--model", urls[0], "--model", urls[1])
+    checked = site.leash("server", "box/server.toml", "--check")
+    assert checked.returncode == 0 and all(f"gpu      {url}" in checked.stdout for url in urls)
+
+
 def test_flags_rewrite_a_config_until_it_is_edited(site):
     def run(*flags):
         sandbox = start(site, "--address", f"127.0.0.1:{free_port()}",

@@ -97,7 +97,8 @@ class Site:
         self.issue(name, "server")
         return self.write(f"{name}.toml",
                           f'key = "{name}.key"\nrelays = {json.dumps(self.dialled)}\n'
-                          f'slots = {slots}\n{top}\n[model]\nurl = "{url}"\n{model}')
+                          f'slots = {slots}\n{top}\n[model]\n'
+                          f'url{"s" * isinstance(url, list)} = {json.dumps(url)}\n{model}')
 
     def server(self, url, model=SMALL, slots=1, top=""):
         """The process, which has a `name` and an `http` address."""
