@@ -615,11 +615,11 @@ TEST(Metrics, TellOfEachGpuOfAPod) {
   snapshot.view.gpus = {
       {.name = "ws://a", .state = server::GpuView::State::kServing, .call_times = {60ms}},
       {.name = "ws://b", .state = server::GpuView::State::kHung, .failed = 2}};
-  for (const char* line : {R"(gpu_state{gpu="ws://a",state="serving"} 1)",
-                           R"(gpu_state{gpu="ws://b",state="serving"} 0)",
-                           R"(gpu_state{gpu="ws://b",state="hung"} 1)",
-                           R"(gpu_call_seconds{gpu="ws://a",frames="1"} 0.06)",
-                           R"(gpu_frames_total{gpu="ws://b",outcome="failed"} 2)"}) {
+  for (const char* line :
+       {R"(gpu_state{gpu="ws://a",state="serving"} 1)",
+        R"(gpu_state{gpu="ws://b",state="serving"} 0)", R"(gpu_state{gpu="ws://b",state="hung"} 1)",
+        R"(gpu_call_seconds{gpu="ws://a",frames="1"} 0.06)",
+        R"(gpu_frames_total{gpu="ws://b",outcome="failed"} 2)"}) {
     EXPECT_THAT(server_metrics(snapshot), HasSubstr(line));
   }
 }

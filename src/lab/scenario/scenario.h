@@ -139,7 +139,8 @@ struct ServerGroup {
   ModelFlaws flaws;
   bool says_done = false;
   Adapter adapter = Adapter::kBuiltin;
-  std::string model_url;  // A model that is already running, in place of the fake one.
+  // Models that are already running, in place of the fake one. The GPUs take them in turn.
+  std::vector<std::string> model_url;
 
   // How many times as long a run of so many frames takes as a run of one.
   [[nodiscard]] double batch_factor(int frames) const {
@@ -198,6 +199,11 @@ struct Scenario {
   [[nodiscard]] NodeIndex robot_count() const { return relays.nodes.first; }
   [[nodiscard]] std::int64_t slot_count() const;
   [[nodiscard]] bool has_media() const { return !radios.empty() || !places.empty(); }
+  // Then `leash run` gives the adapters as much to decode as real cameras would.
+  [[nodiscard]] bool names_adapter() const {
+    return std::ranges::any_of(
+        servers, [](const ServerGroup& group) { return group.adapter != Adapter::kBuiltin; });
+  }
   // Those of the group whose plans expire last.
   [[nodiscard]] const guard::Limits& loosest_limits() const;
   [[nodiscard]] const RobotGroup& robot_group(NodeIndex node) const {

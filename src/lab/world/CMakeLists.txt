@@ -1,1 +1,1 @@
-leash_library(world leash_scenario leash_records leash_wire leash_bases)
+leash_library(world leash_scenario leash_records leash_wire leash_bases leash_jpeg)

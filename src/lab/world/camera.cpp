@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/random.h"
+#include "jpeg/encoder.h"
 
 namespace leash::lab {
 namespace {
@@ -33,6 +34,21 @@ std::string grey_image() {
          std::string(kBlocks * 2 / 8, '\0') + "\xff\xd9";
 }
 
+// Without its first marker. Empty if not even the coarsest fits.
+std::string detailed_image(std::size_t most_bytes) {
+  constexpr int kSide = 224;
+  Random random(most_bytes);
+  std::string rgb(std::size_t{3} * kSide * kSide, '\0');
+  for (std::size_t i = 0; i < rgb.size(); ++i) {
+    rgb[i] = static_cast<char>(i / 3 % kSide * (i % 3) / 3 + random() % 64);
+  }
+  for (int quality = 95; quality > 0; quality -= 5) {
+    const std::string jpeg = jpeg::encode_rgb(rgb, kSide, kSide, quality);
+    if (jpeg.size() <= most_bytes) return jpeg.substr(2);
+  }
+  return "";
+}
+
 }  // namespace
 
 Shutter::Shutter(const Scenario& scenario, NodeIndex robot)
@@ -57,9 +73,11 @@ StateVector state_of(const Motion& motion) {
           static_cast<float>(motion.velocity.angular_urad_s / 1e6)};
 }
 
-Picture::Picture(std::size_t bytes) : jpeg_("\xff\xd8") {
-  const std::string image = grey_image();
+Picture::Picture(std::size_t bytes, bool detailed) : jpeg_("\xff\xd8") {
+  constexpr std::size_t kLeastPadding = 64;
   assert(bytes >= 512);
+  std::string image = detailed ? detailed_image(bytes - kLeastPadding) : "";
+  if (image.empty()) image = grey_image();
   // Noise, since a real image does not compress either.
   Random random(bytes);
   const std::size_t padding = bytes - jpeg_.size() - image.size();

@@ -29,16 +29,19 @@ class Shutter {
 using StateVector = std::array<float, 5>;
 StateVector state_of(const Motion& motion);
 
+inline std::string view_name(int index) { return "view-" + std::to_string(index + 1); }
+
 struct Exposure {
   Duration at;
   StateVector state;
 };
 
-// A grey 224x224 JPEG, padded to size with comments. The first holds the state and frame number.
+// A 224x224 JPEG, padded to size with comments. The first holds the state and frame number.
 class Picture {
  public:
-  // At least 512.
-  explicit Picture(std::size_t bytes);
+  // At least 512. It is grey, unless it is `detailed` and has room for that. It then takes as long
+  // to decode as a camera's picture of that size.
+  explicit Picture(std::size_t bytes, bool detailed = false);
 
   // Valid until the next call.
   const std::string& take(FrameNumber frame, const StateVector& state);

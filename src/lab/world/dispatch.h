@@ -13,8 +13,6 @@
 
 namespace leash::lab {
 
-inline std::string view_name(int index) { return "view-" + std::to_string(index + 1); }
-
 inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node,
                                         std::vector<std::string> relays) {
   const RobotGroup& group = scenario.robot_group(node);

@@ -25,7 +25,7 @@ class Rig final : public host::MotorBase, private KeeperDriver::Wire {
         group_(station.scenario.robot_group(station.node)),
         new_trip_(station.loop, [this] { tell_trip(); }),
         shutter_(station.scenario, station.node),
-        picture_(group_.frame_bytes),
+        picture_(group_.frame_bytes, station.scenario.names_adapter()),
         next_capture_(shutter_.next_capture(station.site.clock.now())),
         camera_timer_(station.loop, [this] { on_camera_timer(); }) {
     if (group_.base.kind != BaseSpec::Kind::kKeeper) return;
