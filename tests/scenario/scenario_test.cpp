@@ -51,8 +51,7 @@ TEST(Scenario, AFaultsTargetCountsGpus) {
   // For each of three pods of two: P if its process is struck, and m if only a model is.
   const auto struck = [](std::string_view keys, std::string_view gpus) {
     const Scenario scenario =
-        parse_scenario(fmt::format("servers = {{count = 6, pod = 2}}
-                                   "
+        parse_scenario(fmt::format("servers = {{count = 6, pod = 2}}\n"
                                    "faults = [{{at_s = 1, target = 'pool:{}', {}}}]",
                                    gpus, keys))
             .value();
