@@ -24,6 +24,7 @@ class Pod {
 
   [[nodiscard]] std::vector<server::Model*> models() {
     std::vector<server::Model*> models;
+    models.reserve(recorded_.size());
     for (RecordedModel& model : recorded_) models.push_back(&model);
     return models;
   }
