@@ -105,19 +105,19 @@ inline restart(r) {
 #ifdef NO_RECEIPT
 #define UNTOLD(r) false
 #else
-#define UNTOLD(r) (!old_robot && book[r] == GIVEN && robot < GIVEN)
+#define UNTOLD(r) (book[r] == GIVEN && robot < GIVEN)
 #endif
 
-inline plan(r, is_hold, old_robot, robot) {
+inline plan(r, is_hold, robot) {
   if
   :: HELD(r) || UNTOLD(r)
   :: else ->
     /* It knows every word that has been confirmed, even a moment ago. */
     assert(book[r] >= confirmed);
     /* A held robot gets no plan, and any other has its orders first. */
-    assert(book[r] != GIVEN || (!is_hold && (old_robot || robot >= GIVEN)));
+    assert(book[r] != GIVEN || (!is_hold && robot >= GIVEN));
 #ifdef WITNESS
-    assert(!(lost && confirmed == GIVEN && book[r] == GIVEN && !old_robot));
+    assert(!(lost && confirmed == GIVEN && book[r] == GIVEN));
 #endif
   fi
 }
@@ -172,11 +172,10 @@ end:
 #ifdef NO_SEAL
   :: d_step { take(book[0], LIFTED) }
 #endif
-  /* The relays are all alike. The order is a hold or a limit. The robot is of 0.4.0, or lacks the
-   * order, or has it. */
+  /* The relays are all alike. The order is a hold or a limit. The robot lacks the order, or has
+   * it. */
   :: d_step { STEERS(0) ->
-              plan(0, true, true, EMPTY); plan(0, true, false, EMPTY); plan(0, true, false, GIVEN);
-              plan(0, false, true, EMPTY); plan(0, false, false, EMPTY);
-              plan(0, false, false, GIVEN) }
+              plan(0, true, EMPTY); plan(0, true, GIVEN); plan(0, false, EMPTY);
+              plan(0, false, GIVEN) }
   od
 }

@@ -26,9 +26,6 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS "leash-lab, python3")
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME leash-lab)
 set(CPACK_DEBIAN_LAB_DESCRIPTION "${about} the simulator, the audit and the fake model.")
 set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "leash (= ${PROJECT_VERSION})")
-# The scenarios were in that package.
-set(CPACK_DEBIAN_LAB_PACKAGE_BREAKS "leash (<< 0.2.0)")
-set(CPACK_DEBIAN_LAB_PACKAGE_REPLACES "leash (<< 0.2.0)")
 
 set(CPACK_DEBIAN_ROBOT_PACKAGE_NAME leash-robot)
 set(CPACK_DEBIAN_ROBOT_DESCRIPTION

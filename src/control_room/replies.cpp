@@ -93,7 +93,7 @@ struct Complaints {
     if (site.relays.empty()) {
       add(Reply::Outcome::kFailed,
           "no relay answered. Check the address, that the key is not revoked, and that the relays "
-          "run a later release than 0.4.0");
+          "run 0.5.0 or later");
       for (const std::string& warning : round.warnings) add_warning(round, warning);
     }
     for (const std::string& trouble : site.troubles) add({}, trouble);
@@ -145,12 +145,12 @@ void check_durable(const Complaints& complaints) {
   complaints.name(site.relays_that_are(Holder::UNHEARD),
                   "these relays are not heard, so a robot that reaches only them may not have it");
   complaints.name(site.relays_that_are(Holder::TOO_OLD),
-                  "these relays run 0.4.0, and ignore orders until they are upgraded");
+                  "these relays are older than 0.5.0, and may miss orders until they are upgraded");
 }
 
 std::string excuse_of(const Answering& robot, const orders::Errand& errand) {
   if (errand.clears() && robot.state() == Answering::TOO_OLD) {
-    return "it runs 0.4.0 or 0.5.0, so clear any fault on the robot itself";
+    return "it is older than 0.5.0, so clear any fault on the robot itself";
   }
   if (robot.has_lift()) {
     return "it has this order's lift from another site, and gets no plans; give the order anew";
@@ -163,8 +163,7 @@ std::string excuse_of(const Answering& robot, const orders::Errand& errand) {
         orders::has_area(*errand.give) ? ". An area clears no robot that has no position" : "");
   }
   if (robot.state() == Answering::TOO_OLD) {
-    return "it gets no plans until it is upgraded, since 0.4.0 obeys only holds, and 0.5.0 may not "
-           "know where it is";
+    return "it is older than 0.5.0, and gets no plans until it is upgraded";
   }
   if (robot.state() == Answering::SLOWING) return "it has the order, and is not yet seen to slow";
   if (robot.from_file())

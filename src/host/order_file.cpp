@@ -69,10 +69,6 @@ void OrderFile::keep(const std::stop_token& stop) {
 }
 
 orders::Store OrderFile::open_copy(const io::Warn& warn) {
-  // b9fe3438 kept it from the group that copies a robot's log.
-  std::error_code absent;
-  permissions(file_, std::filesystem::perms::group_read, std::filesystem::perm_options::add,
-              absent);
   const Result<wire::Kept> kept = read_orders(file_);
   if (!kept) warn(kept.error().message + ", so the operators' orders will come from the relays");
   const auto on_saved = [warn, told = std::make_shared<bool>()](const Result<>& saved) {

@@ -45,7 +45,7 @@ Result<Keyring> parse_keyring(config::Document document);
 
 // Both replace the file in one step, so that a running node never reads half of it. A file
 // that is replaced keeps its owner, and its group's right to read. A key of one `site` is tied to
-// it by its secret, and names it only in a comment, so that release 0.4.0 can read it.
+// it by its secret, and names it only in a comment.
 Result<> write_key(const std::filesystem::path& path, const NodeKey& key,
                    std::string_view site = {});
 Result<> write_keyring(const std::filesystem::path& path, const Keyring& keyring);

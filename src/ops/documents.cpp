@@ -217,7 +217,7 @@ std::string_view site_of(const Overview& fleet) {
 
 bool has_place(const RobotState& robot) {
   const wire::Telemetry& told = robot.telemetry();
-  return (told.has_x_m() || told.has_y_m()) && std::isfinite(told.x_m() + told.y_m());
+  return told.has_x_m() && std::isfinite(told.x_m() + told.y_m());
 }
 
 }  // namespace

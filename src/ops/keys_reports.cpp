@@ -31,10 +31,8 @@ Result<std::map<std::string, io::KeysReport>> ask_for_heard_keys(
   for (std::size_t i = 0; i < replies.size(); ++i) {
     const std::string& address = poll.answered[i];
     if (!replies[i]) {
-      return fail(
-          "{} does not say which keys it has heard ({}); name a relay newer than 0.4.0, and no "
-          "watcher",
-          address, replies[i].error().message);
+      return fail("{} does not say which keys it has heard ({}); name a relay, and no watcher",
+                  address, replies[i].error().message);
     }
     // A name may stand for several relays.
     for (std::size_t n = 0; n < replies[i]->size(); ++n) {
@@ -43,8 +41,8 @@ Result<std::map<std::string, io::KeysReport>> ask_for_heard_keys(
     }
   }
   if (std::cmp_less(reports.size(), poll.states.relays_size())) {
-    return fail("only {} of {} relays say which keys they have heard; upgrade the others",
-                reports.size(), poll.states.relays_size());
+    return fail("only {} of {} relays say which keys they have heard", reports.size(),
+                poll.states.relays_size());
   }
   return reports;
 }

@@ -23,7 +23,7 @@ constexpr Duration kUnaskedWait = 300ms;
 
 // Of two relays' words on one robot.
 bool outranks(const Findings::Robot& word, const Findings::Robot& known) {
-  // A relay of b9fe3438 names no boot.
+  // A relay names no boot before it has the robot's first heartbeat.
   const bool one_boot = word.boot() == known.boot() || word.boot() == 0 || known.boot() == 0;
   const bool undated = word.from_file() || known.from_file();
   const auto rank = [&](const Findings::Robot& robot) {

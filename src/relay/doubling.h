@@ -24,7 +24,7 @@ class Doubling {
     boot_ = boot;
   }
 
-  // The process on a new link may be of a release that never says.
+  // The process on a new link has yet to say.
   void on_new_link() { stated_ = false; }
 
   [[nodiscard]] BootId boot() const { return BootId{stated_ ? boot_ : 0}; }  // The last heard.

@@ -89,9 +89,8 @@ struct ServerView {
   bool shared = false;       // Between sites. Only such a server tells its round trip.
   Duration round_trip{};
   Duration least_round_trip{};
-  double loss = 0;            // Of the packets sent to it.
-  bool path_unknown = false;  // So `latency` includes it.
-  bool cut_short = false;     // Its calls are given up, so they need more than `latency`.
+  double loss = 0;         // Of the packets sent to it.
+  bool cut_short = false;  // Its calls are given up, so they need more than `latency`.
 };
 
 // What came of the frames that servers of one model version were given.

@@ -216,7 +216,6 @@ void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
   for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
   offer.set_slots(model_.capacity().slots);
   offer.set_timed(model_.timed());
-  offer.set_follows_places(true);
   offer.set_wants_running(wants_running_);
   offer.set_tasks(tasks_);
   offer.set_sensors(2 * sensors_.digest() + (wants_running_ ? 1 : 0));

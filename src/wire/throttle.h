@@ -11,7 +11,7 @@ namespace leash::wire {
 // The most that Echo.beat_ms counts for. A robot that hears nothing for 600 ms shakes hands again.
 inline constexpr Duration kLongestBeat = 450ms;
 inline constexpr Duration kLongestOfferPeriod = 400ms;
-inline constexpr Duration kMaxThrottle = 1300ms;  // Release 0.4.0 heeds 600 at most.
+inline constexpr Duration kMaxThrottle = 1300ms;
 
 // From an Echo or a Need.
 template <typename Reply>

@@ -27,7 +27,6 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
   profile.set_max_speed_um_s(1'000'000);
   profile.set_max_turn_rate_urad_s(1'500'000);
   profile.set_expire_after_us(1'500'000);
-  profile.set_start_margin_us(14'000);
   const models::Reply reply{.outputs = outputs, .names_request = true};
   const Unnamed all{Unnamed::kVersion | Unnamed::kLoad};
   for (const auto kind : {wire::ModelOutput::VELOCITIES, wire::ModelOutput::WAYPOINTS}) {

@@ -262,12 +262,14 @@ TEST_F(Networks, ARelayMayBeDialledBesideALinkToIt) {
   EXPECT_EQ(relay.links.size(), 1U);
 }
 
-// As release 0.1.0 shook hands: with no name for its protocol.
-TEST(OldNode, IsToldFromANewOne) {
+// Shakes hands as a node that offers these names, each after its length.
+bool agrees_with(std::string_view protocols) {
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(DTLS_method()),
                                                                   SSL_CTX_free);
   SSL_CTX_set_cipher_list(context.get(), "PSK-AES128-GCM-SHA256");
   SSL_CTX_set_options(context.get(), SSL_OP_NO_QUERY_MTU);
+  SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
+                          protocols.size());
   SSL_CTX_set_psk_client_callback(
       context.get(), [](SSL*, const char*, char* identity, unsigned, unsigned char* out, unsigned) {
         std::ranges::copy("a", identity);
@@ -289,10 +291,16 @@ TEST(OldNode, IsToldFromANewOne) {
   };
   const auto relay = Dtls::listen("relay");
   relay->take_hello(flight(), "cookie", reply);
-  ASSERT_TRUE(relay->take_hello(flight(), "cookie", reply));
-  ASSERT_TRUE(relay->take_proof(
+  EXPECT_TRUE(relay->take_hello(flight(), "cookie", reply));
+  EXPECT_TRUE(relay->take_proof(
       flight(), [](std::string_view) { return Secret{}; }, reply));
-  EXPECT_FALSE(relay->agreed_on_protocol());
+  return relay->agreed_on_protocol();
+}
+
+TEST(OldNode, IsTakenFromRelease050On) {
+  EXPECT_FALSE(agrees_with(""));
+  EXPECT_FALSE(agrees_with("\7leash/3"));
+  EXPECT_TRUE(agrees_with("\7leash/4\7leash/3"));
 }
 
 }  // namespace

@@ -181,21 +181,6 @@ TEST_F(Withdrawals, OffersGrowRareOnlyWhileBothEndsKnowThatTheyAgree) {
   EXPECT_GE(offers_in_20_s(seal_withdrawals(without("stolen")), true), 20);
 }
 
-// One of 0.4.0 says nothing until it has a list.
-TEST_F(Withdrawals, AServerThatMustFetchTheListToBeClearedGetsItQuickly) {
-  for (int i = 0; i < 10'000; ++i) keyring.nodes[fmt::format("picker-{}", i)].revoked = 1;
-  Endpoint endpoint{loop, relay.socket, RelayKeys{"relay-b", keyring}, Warnings({})};
-  ListExchange exchange(endpoint);
-  ListExchange::Party party;
-  const Session session{.peer = {"gpu", wire::Role::kServer}};
-  ListTransfer server;
-  const auto wanted = [](std::uint64_t /*id*/, std::uint64_t /*rank*/) { return true; };
-  const std::string ask = server.take(exchange.offer(party, session), {}, 1, wanted).replies.at(0);
-  EXPECT_EQ(exchange.take(party, session, ask).replies.size(), 32U);
-  exchange.take(party, session, server.offer(Instant(), {}));
-  EXPECT_EQ(exchange.take(party, session, ask).replies.size(), 1U);
-}
-
 TEST_F(Withdrawals, ANodesKeyCanNeitherMakeNorChangeAList) {
   const std::string genuine = seal_withdrawals(without("stolen")).sealed;
   Keyring by_thief = without("rightful");

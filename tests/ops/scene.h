@@ -62,7 +62,7 @@ class Scene : public testing::Test {
     each_robot([&](RobotState& robot) {
       wire::Telemetry& counts = *robot.mutable_telemetry();
       counts.set_ticks(counts.ticks() + ticks);
-      if (!older_) counts.mutable_spent();
+      counts.mutable_spent();
       counts.set_unplanned_ms(robot.motion() == wire::WAITING ? robot.waited_ms() : 0);
       counts.set_wanting_ticks(counts.wanting_ticks() + ticks);
       if (robot.motion() != wire::DRIVING) return;
@@ -87,7 +87,6 @@ class Scene : public testing::Test {
   Monitor monitor_;
   Instant now_{1h};
   std::string words_;
-  bool older_ = false;  // The robots are of release 0.4.0.
 };
 
 }  // namespace leash::ops

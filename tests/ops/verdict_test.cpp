@@ -94,17 +94,6 @@ TEST_F(Verdict, ASwampedRadioComesFirstAndItsLateCallsAreNotBlamedOnServers) {
   EXPECT_EQ(model["late"], 4);
 }
 
-TEST_F(Verdict, AServerThatDoesNotTellItsPathMayOnlyBeFar) {
-  first_servers(4, [](ServerState& server) {
-    server.set_health(kSlow);
-    server.set_path_unknown(true);
-  });
-  next();
-  next();
-  EXPECT_EQ(next_verdict(), "warning servers_slow");
-  EXPECT_THAT(words_, testing::HasSubstr("too slow or too far away"));
-}
-
 TEST_F(Verdict, ARobotThatDrivesOnOneOfItsTwoRadiosIsNamed) {
   robot(0).mutable_telemetry()->set_silent_interfaces(0b10);
   EXPECT_EQ(next_verdict(), "warning radio_down");
@@ -458,18 +447,6 @@ TEST_F(Verdict, NoRobotIsNoEvidence) {
   now_ += 2h;
   EXPECT_EQ(next_verdict(), "unknown no_robots");
   EXPECT_THAT(words_, HasSubstr("check its path"));
-}
-
-TEST_F(Verdict, OlderRobotsAreWellOnlyWhilePlansPlainlyDriveThem) {
-  older_ = true;
-  each_robot([](RobotState& robot) { robot.mutable_telemetry()->clear_spent(); });
-  EXPECT_EQ(next_verdict(), "well none");
-  for (RobotState& one : *relay(0).mutable_robots()) one.set_motion(wire::BRAKING);
-  EXPECT_EQ(next_verdict(), "unknown pace_unknown");
-  EXPECT_THAT(words_, testing::ContainsRegex("40 robots of release 0.4.0 for 50%"));
-  relay(0).set_short_of_slots(true);
-  EXPECT_EQ(next_verdict(), "short pool_short");
-  EXPECT_THAT(words_, HasSubstr("not known"));
 }
 
 TEST_F(Verdict, ARelayThatHearsNobodyIsCutOffAndNoOtherIsBlamed) {

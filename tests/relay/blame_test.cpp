@@ -544,7 +544,7 @@ TEST_F(Blame, AServerIsNotBlamedForFramesThatLackTheCommittedSteps) {
   asker.warm_up("v2");
   add_robots(4);
   for (int ms = 0; ms < 20'000; ++ms) {
-    // Like robots of 0.4.0, they do not send what the relay asks for.
+    // They do not send what the relay asks for.
     for (rig::TestRobot& robot : robots_) robot.pilot().commitment().set_wanted(false);
     board_.run_for(1ms);
     if (ms % 100 != 0) continue;

@@ -107,7 +107,7 @@ TEST_F(Orders, ThatFillTheBookLeaveRoomForAHold) {
   EXPECT_TRUE(run({.give = limit}).durable());
 }
 
-// The rig's robot takes no part in orders, like one of 0.4.0.
+// The rig's robot takes no part in orders.
 TEST_F(Orders, HoldARobotThatKnowsNoneByGivingItNoPlans) {
   using Answering = orders::Findings::Robot;
   start("a", {});
@@ -128,7 +128,7 @@ TEST_F(Orders, HoldARobotThatKnowsNoneByGivingItNoPlans) {
   wire::Order order = hold();
   order.set_kind(wire::Order::LIMIT);
   order.set_limit_um_s(1);
-  EXPECT_EQ(answer_to(order), Answering::TOO_OLD);
+  EXPECT_EQ(answer_to(order), Answering::UNHEARD);
   EXPECT_FALSE(drives());
   lift_the_last();
   EXPECT_TRUE(drives());
@@ -137,7 +137,7 @@ TEST_F(Orders, HoldARobotThatKnowsNoneByGivingItNoPlans) {
   for (const float at : {-999.F, -999.F, 999.F, -999.F, 0.F, 999.F})
     order.mutable_robots()->add_area(at);
   for (const wire::Order& each : {hold(), order}) {
-    EXPECT_EQ(answer_to(each), Answering::OBEYS);
+    EXPECT_EQ(answer_to(each), Answering::UNHEARD);
     EXPECT_FALSE(drives());
     lift_the_last();
     EXPECT_TRUE(drives());

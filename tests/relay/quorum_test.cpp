@@ -448,20 +448,15 @@ class EarlierRelay final : public wire::Node {
   std::map<LinkId, wire::Channel> channels_;
 };
 
-TEST_F(Quorum, OutlastsAnUpgradeBesideADeadRelayButNotAWipe) {
+TEST_F(Quorum, TakesNoWordOfARelayThatIsTooOldAndNamesIt) {
   const EarlierRelay b(board_.add("b", wire::Role::kRelay));
   listed_ = {"a", "b", "address-of-c"};
   wire::Edition& kept = *hosts_["a"].disk.add_sites()->mutable_edition();
   for (const char* name : {"a", "b", "c"}) kept.add_relays(name);
   restart("a");
   EXPECT_THAT(view("a").awaited, ElementsAre("b", "c"));
-  EXPECT_TRUE(board_.run_until([&] { return steers("a"); }));
-  board_.run_for(10ms);
-  hosts_["a"].disk.Clear();
-  restart("a");
   EXPECT_FALSE(board_.run_until([&] { return steers("a"); }));
-  restart("a");
-  EXPECT_FALSE(board_.run_until([&] { return steers("a"); }));
+  EXPECT_THAT(run({.give = hold()}).relays_that_are(Holder::TOO_OLD), ElementsAre("b"));
 }
 
 TEST_F(Quorum, KeepsTheLiftOfAHoldAsideWithThatHold) {

@@ -29,6 +29,7 @@ inline wire::Profile usual_profile() {
   profile.set_round_trip_us(6'000);
   profile.set_frame_period_us(66'667);
   profile.set_accept_within_us(500'000);
+  profile.set_start_margin_us(14'000);
   profile.set_expire_after_us(500'000);
   profile.set_max_speed_um_s(1'000'000);
   profile.set_max_accel_um_s2(1'500'000);

@@ -25,7 +25,6 @@ ModelOutput output_of(ModelOutput::Kind kind, std::initializer_list<float> value
 wire::Profile usual_robot() {
   wire::Profile robot;
   robot.set_expire_after_us(500'000);
-  robot.set_start_margin_us(14'000);
   robot.set_max_speed_um_s(1'000'000);
   robot.set_max_turn_rate_urad_s(1'500'000);
   return robot;
@@ -146,14 +145,11 @@ TEST(Translate, RefusesWhatIsBeyondTheToleranceAndNamesTheStep) {
   EXPECT_FALSE(translated(output_of(ModelOutput::WAYPOINTS, {0, 0.126F})));
 }
 
-TEST(Translate, WithNoToleranceOrForARobotThatCouldNotLogItNothingIsSlowed) {
-  wire::Profile old = usual_robot();
-  old.clear_start_margin_us();
+TEST(Translate, WithNoToleranceNothingIsSlowed) {
   for (ModelOutput output : {output_of(ModelOutput::VELOCITIES, {1, 0, 1.001F, 0}),
                              output_of(ModelOutput::VELOCITIES, {0, -1.501F}),
                              output_of(ModelOutput::WAYPOINTS, {0.101F, 0})}) {
     EXPECT_TRUE(translated(output));
-    EXPECT_FALSE(translated(output, old));
     for (const float none : {0.0F, -1.0F, NAN}) {
       output.set_tolerance(none);
       EXPECT_FALSE(translated(output));

@@ -79,11 +79,6 @@ class Rover {
     return *this;
   }
 
-  Rover& logging_slowing(bool logs) {
-    logs_slowing_ = logs;
-    return *this;
-  }
-
   Rover& turning(double max_rad_s, double min_radius_m) {
     limits_.angular.max_per_s = static_cast<std::int32_t>(max_rad_s * 1e6);
     limits_.min_radius_um = static_cast<std::int32_t>(min_radius_m * 1e6);
@@ -176,7 +171,6 @@ class Rover {
     robot.set_max_speed_um_s(limits_.linear.max_per_s);
     robot.set_max_turn_rate_urad_s(limits_.angular.max_per_s);
     robot.set_min_radius_um(limits_.min_radius_um);
-    if (logs_slowing_) robot.set_start_margin_us(0);
     wire::Plan steps;
     drive_.plans +=
         translate(output, robot, steps, {to_seconds(loop_.model + kTickPeriod)}, &slip_) ? 1 : 0;
@@ -189,7 +183,6 @@ class Rover {
   std::uniform_real_distribution<double> noise_;
   std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed): each run must be the same.
   Duration wait_{};
-  bool logs_slowing_ = false;
   bool keeps_pace_ = false;
   Odd odd_;
   int answers_ = 0;
@@ -230,24 +223,16 @@ Spot round_a_circle(double along) { return Spot(0, 1.5) + std::polar(1.5, along 
 
 TEST(Waypoints, ARobotThatTurnsSlowlyFollowsACurveAtALowerPace) {
   for (const Loop& loop : loops()) {
-    for (const bool logs : {true, false}) {
-      const Drive drive = Rover(loop, round_a_circle, 0.5, kNoiseM)
-                              .turning(0.2, 0)
-                              .logging_slowing(logs)
-                              .drive(6, 600s);
-      EXPECT_GE(drive.along_m, 6) << loop;
-      EXPECT_LE(drive.most_off_m, 0.19) << loop << ", " << logs;
-    }
+    const Drive drive = Rover(loop, round_a_circle, 0.5, kNoiseM).turning(0.2, 0).drive(6, 600s);
+    EXPECT_GE(drive.along_m, 6) << loop;
+    EXPECT_LE(drive.most_off_m, 0.19) << loop;
   }
 }
 
 TEST(Waypoints, ASteeredRobotDrivesACurveOnlyIfItCan) {
   for (const Loop& loop : loops()) {
     const auto drive = [&](double radius_m) {
-      return Rover(loop, round_a_circle, 0.5, kNoiseM)
-          .turning(1.5, radius_m)
-          .logging_slowing(true)
-          .drive(3, 100s);
+      return Rover(loop, round_a_circle, 0.5, kNoiseM).turning(1.5, radius_m).drive(3, 100s);
     };
     EXPECT_GT(drive(1).along_m, 1) << loop;
     if (loop.horizon < 2s) continue;  // Noise makes some paths of 0.4 m gentle enough.
@@ -258,10 +243,8 @@ TEST(Waypoints, ASteeredRobotDrivesACurveOnlyIfItCan) {
 TEST(Waypoints, ASteeredRobotStopsOnATightCurveWhosePlansPassOneByOne) {
   for (const Loop& loop : loops()) {
     for (const auto& [speed, noise_m] : {std::pair{0.5, kNoiseM}, {0.3, 0.015}, {0.15, 0.0}}) {
-      const Drive drive = Rover(loop, round_a_circle, speed, noise_m)
-                              .turning(1.5, 3)
-                              .logging_slowing(true)
-                              .drive(6, 200s);
+      const Drive drive =
+          Rover(loop, round_a_circle, speed, noise_m).turning(1.5, 3).drive(6, 200s);
       EXPECT_LT(drive.most_off_m, loop.expiry == 500ms ? 0.35 : 0.9) << loop << ", " << speed;
       EXPECT_TRUE(noise_m > 0 || drive.along_m > 0.2) << loop;
     }
@@ -272,10 +255,7 @@ TEST(Waypoints, AlsoIfThatCurveIsSlowAndNoisy) {
   for (const Loop& loop : loops()) {
     if (loop.expiry != 500ms) continue;
     for (const double speed : {0.15, 0.2, 0.25}) {
-      const Drive drive = Rover(loop, round_a_circle, speed, 0.035)
-                              .turning(1.5, 3)
-                              .logging_slowing(true)
-                              .drive(6, 60s);
+      const Drive drive = Rover(loop, round_a_circle, speed, 0.035).turning(1.5, 3).drive(6, 60s);
       EXPECT_LT(drive.most_off_m, 0.35) << loop << ", " << speed;
     }
   }
@@ -284,7 +264,6 @@ TEST(Waypoints, AlsoIfThatCurveIsSlowAndNoisy) {
 Rover on_a_tight_curve(Duration frames_apart, double speed_m_s, double noise_m) {
   return Rover({100ms, 500ms, frames_apart, 100ms, 800ms}, round_a_circle, speed_m_s, noise_m)
       .turning(1.5, 3)
-      .logging_slowing(true)
       .keeping_pace();
 }
 
@@ -317,8 +296,7 @@ TEST(Waypoints, DISABLED_ButNotOnASlowNoisyLine) {
   const Path line = [](double along) { return std::polar(along, 0.3); };
   for (const Loop& loop : loops()) {
     if (loop.expiry != 500ms) continue;
-    const Drive drive =
-        Rover(loop, line, 0.15, 0.035).turning(1.5, 3).logging_slowing(true).drive(4, 200s);
+    const Drive drive = Rover(loop, line, 0.15, 0.035).turning(1.5, 3).drive(4, 200s);
     EXPECT_GE(drive.along_m, 4) << loop;
   }
 }
@@ -328,8 +306,7 @@ TEST(Waypoints, ASteeredRobotStillTurnsOntoALineAtAnyAngle) {
     if (loop.horizon > 1s) continue;  // Such a path has a sharp corner where it meets the line.
     for (const double angle : {0.3, 0.6, 0.9, 1.5}) {
       const Path line = [&](double along) { return std::polar(along, angle); };
-      const Drive drive =
-          Rover(loop, line, 0.3, kNoiseM).turning(1.5, 1).logging_slowing(true).drive(4, 600s);
+      const Drive drive = Rover(loop, line, 0.3, kNoiseM).turning(1.5, 1).drive(4, 600s);
       EXPECT_GE(drive.along_m, 4) << loop << ", " << angle;
     }
   }
@@ -340,7 +317,6 @@ TEST(Waypoints, NoiseAddsNothingToASlowPathsPace) {
     const Path line = [](double along) { return along; };
     const Drive drive = Rover({100ms, 500ms, 60ms, 100ms, 2s}, line, 0.05, 0.017)
                             .turning(1.5, radius_m)
-                            .logging_slowing(true)
                             .drive(9, 60s);
     EXPECT_NEAR(drive.along_m, 3, 0.3) << radius_m;
     EXPECT_GT(drive.plans, 950) << "of 1,000; " << radius_m;

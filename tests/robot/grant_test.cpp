@@ -29,9 +29,7 @@ int frames_sent(int granted, bool answered) {
 TEST(Grant, FramesThatGetNoAnswerGoOnlyAtTheBookedRate) { EXPECT_EQ(frames_sent(1, false), 3); }
 TEST(Grant, MayAllowLostFramesToBeReplacedAtOnce) { EXPECT_EQ(frames_sent(3, false), 5); }
 TEST(Grant, EachAnswerBringsTheNext) { EXPECT_EQ(frames_sent(1, true), 30); }
-TEST(Grant, ARelayOfTheLastReleaseGetsEveryFrameThatItAsksFor) {
-  EXPECT_EQ(frames_sent(0, false), 30);
-}
+TEST(Grant, WithNoBoundGetsEveryFrame) { EXPECT_EQ(frames_sent(0, false), 30); }
 
 }  // namespace
 }  // namespace leash::robot

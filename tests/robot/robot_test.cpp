@@ -50,7 +50,6 @@ class PuppetRelay final : public rig::Puppet {
   wire::Ticket brought;
   bool in_turn = true;
   bool silent = false;
-  bool loses_frames = false;
   std::string goal;
   int goals = 0;
   int goals_lost = 0;
@@ -60,7 +59,7 @@ class PuppetRelay final : public rig::Puppet {
 
  private:
   void hear(const std::string& peer, const wire::Envelope& message) override {
-    if (message.has_frame() && !loses_frames) frames.push_back(message.frame());
+    if (message.has_frame()) frames.push_back(message.frame());
     if (message.has_goal() && ++goals > goals_lost) goal = message.goal().image();
     if (!message.has_heartbeat() || silent || loses()) return;
     if (message.heartbeat().epoch() > epoch) brought = message.heartbeat().ticket();
@@ -346,17 +345,6 @@ TEST_F(RobotTest, LeavesALossyRelayAndStaysAway) {
   const Epoch epoch = robot_.pilot().epoch();
   drive_for(*standby_, 60s);
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
-}
-
-TEST_F(RobotTest, TriesItsStandbyOnceIfNoFrameArrivesAndRelaysAnswerNoStandIns) {
-  const std::uint32_t first = primary_->epoch;
-  primary_->loses_frames = true;
-  ASSERT_TRUE(fails_over_within(2s));
-  drive_for(*standby_, 10s);
-  standby_->loses_frames = true;
-  board_.run_for(10s);
-  EXPECT_EQ(standby_->epoch, primary_->epoch + 1);
-  EXPECT_EQ(primary_->epoch, first);
 }
 
 TEST_F(RobotTest, StaysAwayFromARelayThatWasOnlyBrieflySilent) {

@@ -97,8 +97,7 @@ TEST_F(ServerTest, AnAnswerNamesItsFrameAndTheBytesThatTheModelSaw) {
   EXPECT_EQ(relay_.offer.free(), 1);
 }
 
-// That is how a relay of 0.4.0 knows to give it no work, and to call neither it nor its loss a
-// fault.
+// That is how a relay knows to give it no work, and to call its loss no fault.
 TEST_F(ServerTest, AShadowOffersAsOneThatIsDraining) {
   PuppetRelay other{board_, "other", 1};
   rig::TestServer shadow{board_, {.name = "shadow", .relays = {"other"}, .shadow = true}};

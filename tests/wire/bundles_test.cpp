@@ -75,7 +75,7 @@ class BundlesTest : public testing::Test {
       if (!robot_.open.contains(session)) return;
       if (!radio.sends || !radio.hears) return shake_hands(session);
       relay_.open[session] = false;
-      if (const auto link = robot_.bundles.on_dialled(session, "relay", takes_probes_)) {
+      if (const auto link = robot_.bundles.on_dialled(session, "relay", true)) {
         robot_.channel.emplace(robot_, *link);
       }
     });
@@ -98,7 +98,6 @@ class BundlesTest : public testing::Test {
 
   void arrive(End& at, LinkId session, std::string_view datagram) {
     if (!at.open.contains(session)) return;
-    EXPECT_TRUE(takes_probes_ || !read_probe(datagram));
     if (!at.open[session] && Bundles::asks_to_join(datagram)) {
       if (!at.bundles.join(session, at.channel->link(), datagram)) return;
     } else if (!at.open[session]) {
@@ -161,7 +160,6 @@ class BundlesTest : public testing::Test {
   Radio& cell_ = radios_[1];
   End robot_{*this, 2};
   End relay_{*this, 1};
-  bool takes_probes_ = true;
   std::vector<Instant> frames_came_;
   int echoes_ = 0;
 };
@@ -223,13 +221,6 @@ TEST_F(BundlesTest, TheFirstRadioMayComeUpLast) {
   wifi_.sends = true;
   drive(4);
   EXPECT_EQ(drive(4), 3ms);
-}
-
-TEST_F(BundlesTest, AnOlderRelayGetsOneSessionAndNoProbes) {
-  takes_probes_ = false;
-  start();
-  EXPECT_EQ(drive(20), 3ms);
-  EXPECT_EQ(robot_.open.size(), 1);
 }
 
 TEST_F(BundlesTest, ASessionOfAnotherLinkCannotJoin) {

@@ -244,9 +244,7 @@ def check_upgrade(older: Path, release: Path, scratch: Path, order: tuple[str, .
             site.end(name, signal.SIGTERM)
             if name in site.addresses and not site.drives():
                 findings.add("upgrade", f"the other relay does not take over from {name}")
-            if name == "robot":  # With the step that the changelog gives.
-                site.configure(scratch / "robot/robot.toml", "robot/robot.toml",
-                               {"require_real_time = false": 'hardware = "pretend"'})
+            if name == "robot":
                 site.start(name, new / "robot/build/pretend-robot", scratch / "robot/robot.toml",
                            "500", "1")
             else:

@@ -20,9 +20,8 @@ constexpr std::size_t kSealBytes =
     DTLS1_RT_HEADER_LENGTH + EVP_GCM_TLS_EXPLICIT_IV_LEN + EVP_GCM_TLS_TAG_LEN;
 static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
 
-// By ALPN, each name after its length. The second is that of release 0.4.0.
-constexpr std::array<unsigned char, 16> kProtocols{7, 'l', 'e', 'a', 's', 'h', '/', '4',
-                                                   7, 'l', 'e', 'a', 's', 'h', '/', '3'};
+// By ALPN, after its length. Releases before 0.5.0 offer another name, or none.
+constexpr std::array<unsigned char, 8> kProtocols{7, 'l', 'e', 'a', 's', 'h', '/', '4'};
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
 
@@ -221,11 +220,11 @@ bool Dtls::shake_hands() {
   return up;
 }
 
-std::string_view Dtls::protocol() const {
+bool Dtls::agreed_on_protocol() const {
   const unsigned char* name = nullptr;
   unsigned size = 0;
   SSL_get0_alpn_selected(ssl_, &name, &size);
-  return {reinterpret_cast<const char*>(name), size};
+  return size > 0;
 }
 
 void Dtls::seal(std::string_view datagram, std::string& out) {

@@ -38,7 +38,7 @@ std::string_view hello_nonce(std::string_view hello);
 // network may clear marks, so one bit of the nonce says it.
 inline bool is_expedited(std::string_view nonce) { return (nonce.back() & 1) != 0; }
 // An operator's hello says so by four more bits, and an overloaded relay then answers it first.
-// That proves nothing: one in 16 of an earlier release's hellos has them too.
+// That proves nothing: any dialler can set them.
 inline bool is_operators(std::string_view nonce) { return (nonce.back() & 0xf0) == 0; }
 
 // What a kData packet says in the clear. It is proved only once the packet opens.
@@ -71,10 +71,8 @@ class Dtls {
   // For a dialler: the name in the greeting, which the session proves once it is up.
   [[nodiscard]] const std::string& relay_name() const { return relay_name_; }
 
-  // Once it is up. False for a peer from before 0.4.0, which would pass on no withdrawals.
-  [[nodiscard]] bool agreed_on_protocol() const { return !protocol().empty(); }
-  // False for a peer of 0.4.0, which knows no wire::Probe.
-  [[nodiscard]] bool takes_probes() const { return protocol() > "leash/3"; }
+  // Once it is up. False for a peer whose release is too old to work with this one.
+  [[nodiscard]] bool agreed_on_protocol() const;
 
   void seal(std::string_view datagram, std::string& out);
   // Takes a kData packet. Empty if it is forged, damaged, repeated or another session's.
@@ -92,7 +90,6 @@ class Dtls {
 
   Dtls();
   bool shake_hands();
-  [[nodiscard]] std::string_view protocol() const;
 
   SSL* ssl_;
   Call call_;

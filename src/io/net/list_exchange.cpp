@@ -6,8 +6,7 @@
 namespace leash::io {
 namespace {
 
-// For each request. A relay sends a server only one, since hundreds may ask at once. But a
-// server of 0.4.0 that has no list offers none, and so is not used until it has fetched one.
+// For each request. A relay sends a server only one, since hundreds may ask at once.
 constexpr std::size_t kPiecesAtOnce = 32;
 constexpr Duration kPatienceForAList = 3s;
 
@@ -90,7 +89,7 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
     party.offered = id;
     return !endpoint_.heard.has_taken(id);
   };
-  const std::size_t pieces = server && party.offered ? 1 : kPiecesAtOnce;
+  const std::size_t pieces = server ? 1 : kPiecesAtOnce;
   ListTransfer::Outcome got = party.transfer.take(datagram, own_list(session), pieces, wanted);
   const bool has_none = got.whole && got.whole->sealed.empty();
   const bool withdraws =

@@ -280,7 +280,7 @@ class SecureNetwork::Links final : public wire::Sessions {
     if (session.dtls->agreed_on_protocol()) return false;
     endpoint_.warnings.say(
         endpoint_.now(),
-        fmt::format("refused {}, which runs a release from before 0.4.0: upgrade it",
+        fmt::format("refused {}, which runs a release from before 0.5.0: upgrade it",
                     session.peer.name));
     return true;
   }
@@ -296,7 +296,7 @@ class SecureNetwork::Links final : public wire::Sessions {
     Link& link = add(id, std::move(session));
     link.up = true;
     // A relay answers an archive with nothing but lists.
-    const bool probes = link.dtls->takes_probes() && !is_archive(link.dialler.identity);
+    const bool probes = !is_archive(link.dialler.identity);
     if (const auto whole = bundles_.on_dialled(id, link.peer.name, probes))
       bring_up(*whole, link.peer);
   }

@@ -23,7 +23,7 @@ Result<Tensors> running_inputs(const Config& config, const wire::Observation& ob
       running.linear_um_s_size() != running.angular_urad_s_size()) {
     return fail(
         "the frame lacks what model.committed, delay and limits need: robots send that only while "
-        "a server asks, and 0.4.0's robots and relays never do");
+        "a server asks");
   }
   const Output& output = config.output;
   wire::Playback playback(running);

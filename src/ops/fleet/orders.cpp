@@ -213,7 +213,7 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
       findings.push_back(
           {Level::kWarning, "orders_differ",
            fmt::format("Order {} ({}) is not in force at {}. The relays are cut off from each "
-                       "other, or some run 0.4.0.",
+                       "other.",
                        orders::id_text(*order), as_text(orders::describe_action(*order)),
                        as_text(first_of({lacking.begin(), lacking.end()})))});
     }

@@ -121,12 +121,11 @@ void Registry::update(Instant now, const States& states, bool partial) {
   for (const RelayState& relay : states.relays()) take_all(relay.name(), relay.missing(), false);
   for (const Missing& missing : states.missing()) take_all(missing.relay(), missing, false);
   forget(states, partial);
-  // A server that has come back as a shadow is not missing. A relay of 0.4.0 takes one for cold.
+  // A server that has come back as a shadow is not missing.
   for (const RelayState& relay : states.relays()) {
     for (const ShadowServer& shadow : relay.shadow_servers()) {
       const auto was = servers_.find(shadow.name());
-      if (was == servers_.end()) continue;
-      if (was->second.listed != now || was->second.state.health() == kCold) servers_.erase(was);
+      if (was != servers_.end() && was->second.listed != now) servers_.erase(was);
     }
   }
 

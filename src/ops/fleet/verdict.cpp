@@ -27,8 +27,6 @@ constexpr std::uint64_t kSettlingMs = 5000;
 constexpr std::uint32_t kStalledAfterMs = 3000;
 constexpr std::uint32_t kReasonComesMs = 1900;
 constexpr std::size_t kNamesInASentence = 3;
-// Of the time wanted. A robot with plans for so much of it does not creep.
-constexpr double kPlainlyDrives = 0.74;
 constexpr auto kEffectsOfNoAir = std::to_array<std::string_view>(
     {"calls_late", "robots_without_plans", "robots_creeping", "stalled"});
 
@@ -257,8 +255,7 @@ class Judge {
         std::ranges::any_of(fleet_.troubles, lacks_only_a_slot)) {
       add(Level::kFault, "no_share",
           "Robots stand because no shared server lends the site a slot. Check its --max-slots, "
-          "that the pool has a slot for each site beyond the other sites' --reserved-slots, and "
-          "that no relay is older than the servers.");
+          "and that the pool has a slot for each site beyond the other sites' --reserved-slots.");
     }
     if (line.mbit_s) {
       add(Level::kWarning, "line_thin",
@@ -345,12 +342,7 @@ class Judge {
     tell(kServerUnheard, "servers_unheard", "silent (stopped, dead or cut off)");
     tell(kCold, "servers_cold", "without a ready model");
     tell(kWrong, "servers_wrong", "failing, or answering wrongly");
-    const bool may_be_far = std::ranges::any_of(fleet_.servers, [](const ServerState* server) {
-      return health_of(*server) == kSlow && server->path_unknown();
-    });
-    tell(kSlow, "servers_slow",
-         may_be_far ? "too slow or too far away, and release 0.4.0 does not tell which"
-                    : "too slow");
+    tell(kSlow, "servers_slow", "too slow");
     tell(kLate, "calls_late",
          fleet_.lacks_air ? "missing deadlines, which frames that wait for a full radio may explain"
                           : "missing deadlines, since the path from the relay loses or holds up "
@@ -512,11 +504,8 @@ class Judge {
     const std::optional<Slowdown>& slowdown = fleet_.slowdown;
     if (!slowdown || !(fleet_.short_pool || std::ranges::any_of(fleet_.troubles, suffers))) return;
     add(Level::kWarning, "model_slowed",
-        "The model{} has slowed on {} of {}: a call takes {} ms, and took {} ms.",
-        std::ranges::any_of(fleet_.servers, &ServerState::path_unknown) ? ", or the path to it,"
-                                                                        : "",
-        slowdown->servers, counted(fleet_.servers.size(), "server"), slowdown->now_ms,
-        slowdown->best_ms);
+        "The model has slowed on {} of {}: a call takes {} ms, and took {} ms.", slowdown->servers,
+        counted(fleet_.servers.size(), "server"), slowdown->now_ms, slowdown->best_ms);
   }
 
   void judge_slots() {
@@ -642,23 +631,6 @@ class Judge {
                  gone > 0 ? counted(gone, "robot") + " signed off."
                           : "If any is switched on, check its path to the relays.");
     }
-    std::size_t older = 0;
-    double wanting = 0, fresh = 0;
-    for (const auto& [name, robot] : fleet_.registry.robots()) {
-      const RobotState& state = robot.state;
-      if (!wants_to_move(state) || !state.has_telemetry() || state.telemetry().has_spent())
-        continue;
-      ++older;
-      wanting += state.rates().wanting_share();
-      fresh += state.rates().fresh_share();
-    }
-    const std::string doubt =
-        fresh >= kPlainlyDrives * wanting
-            ? ""
-            : fmt::format(
-                  "Plans drive {} of release 0.4.0 for {:.0f}% of the time. That release does not "
-                  "say why, so it is not known whether any creeps.",
-                  counted(older, "robot"), 100 * fresh / wanting);
     if (const auto lately = unusual_lateness(fleet_.states)) {
       add(Level::kUnknown, "answers_late",
           "{} of the last {} calls were late, or were overtaken. It is not known whether robots "
@@ -666,14 +638,12 @@ class Judge {
           lately->lost, lately->calls);
     } else if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
       add(Level::kShort, "pool_short",
-          "No failure was found. Robots take turns on {}, and {} waiting.{}{}", servers,
-          part_of(pool->waiting, pool->wanting, "robot"), doubt.empty() ? "" : " ", doubt);
+          "No failure was found. Robots take turns on {}, and {} waiting.", servers,
+          part_of(pool->waiting, pool->wanting, "robot"));
     } else if (std::ranges::any_of(fleet_.states.relays(), &RelayState::turns_follow_slow_spell)) {
       add(Level::kUnknown, "pool_unknown",
           "Robots have had to take turns since servers were too slow, a moment ago. It is not yet "
           "known whether the pool is short.");
-    } else if (!doubt.empty()) {
-      add(Level::kUnknown, "pace_unknown", "{}", doubt);
     } else {
       add(Level::kWell, "none", "{}, {} and {} are up.", counted(fleet_.robots, "robot"), relays,
           servers);

@@ -118,7 +118,6 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_round_trip_us(view.round_trip / 1us);
     server.set_least_round_trip_us(view.least_round_trip / 1us);
     server.set_loss(static_cast<float>(view.loss));
-    server.set_path_unknown(view.path_unknown);
     server.set_cut_short(view.cut_short);
   }
   for (const auto& [version, slots] : snapshot.view.slots_wanted) {

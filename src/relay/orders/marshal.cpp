@@ -15,8 +15,6 @@ constexpr Duration kTimeToObey = 2s;
 constexpr Duration kWordOfFaultLasts = 1s;
 constexpr Duration kMissedFor = 10min;
 constexpr Duration kClearIsAnsweredIn = 5s;
-// A plan that left just before a hold has begun to drive by then, or never will.
-constexpr Duration kLastPlanStarts = 500ms;
 
 // Only the robot can say so, once it has the order.
 bool is_elsewhere(const RobotOrders& robot, const wire::Order& order, Answering::State state) {
@@ -25,19 +23,14 @@ bool is_elsewhere(const RobotOrders& robot, const wire::Order& order, Answering:
          !robot.binding->more_areas() && std::ranges::count(robot.binding->ids(), id) == 0;
 }
 
-// Of an order that it has. A robot of 0.4.0 knows none, and one of 0.5.0 may not know where it is.
-bool can_obey(const RobotOrders& robot, bool has_area) {
-  return robot.speaks && (robot.binding || !has_area);
-}
+// Of an order that it has. A robot that does not say what binds it may not know where it is.
+bool can_obey(const RobotOrders& robot, bool has_area) { return robot.binding || !has_area; }
 
 // It obeys if its base has no fault.
 Answering::State state_under_clear(Instant now, const RobotLink& robot) {
   const RobotOrders& own = robot.orders;
-  if (now - robot.heard() > kWordOfFaultLasts || !(own.speaks || robot.attached())) {
-    return Answering::UNHEARD;
-  }
-  const bool may_have_fault = own.speaks ? own.fault != 0 : robot.last().motion() == wire::HALTED;
-  if (!may_have_fault) return Answering::OBEYS;
+  if (now - robot.heard() > kWordOfFaultLasts || !own.speaks) return Answering::UNHEARD;
+  if (own.fault == 0) return Answering::OBEYS;
   return own.outside_of ? Answering::SLOWING : Answering::TOO_OLD;
 }
 
@@ -115,7 +108,7 @@ void Marshal::review(RobotLink& robot) const {
         (orders::has_area(order) ? own.held_in_areas : own.held_anywhere) = true;
     }
   }
-  const bool is_behind = own.speaks && own.has < own.needs;
+  const bool is_behind = own.has < own.needs;
   const bool is_too_old = own.needs > 0 && !is_behind && !can_obey(own, own.has_areas);
   own.held = own.held_anywhere || own.says_held || (is_too_old && own.held_in_areas);
   own.withheld = own.held || !replica_.steers() || is_behind || is_too_old || own.has_lifted_one;
@@ -179,17 +172,11 @@ bool Marshal::holds_most() const {
 Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& order) const {
   const orders::Id id = orders::id_of(order);
   if (replica_.book().find(id) == nullptr) return Answering::UNHEARD;
-  const Replica::Arrival arrival = replica_.arrival(id);
   const RobotOrders& own = robot.orders;
-  if (own.speaks && own.has < arrival.version) return Answering::UNHEARD;
+  if (own.has < replica_.arrival(id).version) return Answering::UNHEARD;
   if (own.foreign_lifts.is_lifted(id)) return Answering::UNHEARD;
-  if (can_obey(own, orders::has_area(order))) {
-    return orders::restrains(order) && own.slowing ? Answering::SLOWING : Answering::OBEYS;
-  }
-  if (!orders::holds(order)) return Answering::TOO_OLD;
-  if (!robot.attached() || robot.heard() - kLastPlanStarts < arrival.at) return Answering::UNHEARD;
-  const wire::Motion motion = robot.last().motion();
-  return motion == wire::DRIVING || motion == wire::BRAKING ? Answering::SLOWING : Answering::OBEYS;
+  if (!can_obey(own, orders::has_area(order))) return Answering::TOO_OLD;
+  return orders::restrains(order) && own.slowing ? Answering::SLOWING : Answering::OBEYS;
 }
 
 void Marshal::pass_on(Instant now, wire::Clearance clearance, const wire::History::Entry& entry) {
@@ -275,7 +262,7 @@ void Marshal::describe(Instant now, const RobotLink& robot, RobotView& seen) con
     }
     if (!orders::holds(order) || !own.held) continue;
     seen.held_by = orders::id_text(order);
-    // A robot that is too old only knows that no plans come.
+    // A robot that lacks the order only knows that no plans come.
     if (seen.motion != wire::WAITING) continue;
     seen.motion = wire::PARKED;
     seen.held = now - arrived;

@@ -13,7 +13,7 @@ namespace leash::relay {
 using BookVersion = std::uint64_t;
 
 struct OrderParty {
-  bool speaks = false;  // Release 0.4.0 knows no orders.
+  bool speaks = false;  // It has sent its first mark.
   bool sure = false;
   bool may_know_more = false;  // Than this relay does.
   std::uint64_t taken = 0;     // The digest of the last of its books that the relay has seen.

@@ -45,8 +45,6 @@ Replica::Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh
       started_(now),
       found_by_(now + kTimeToBeFound),
       has_seeds_(!mesh.seeds().empty()),
-      is_upgraded_(options_.kept.has_members() ? options_.kept.members().upgraded()
-                                               : !options_.kept.sites().empty()),
       next_look_at_seeds_(now) {
   const wire::Kept kept = std::exchange(options_.kept, {});
   history_.merge(kept.history());
@@ -228,7 +226,6 @@ void Replica::save() {
   *kept.add_sites()->mutable_edition() = edition();
   *kept.mutable_history() = history_.message();
   *kept.mutable_members() = members_.kept();
-  kept.mutable_members()->set_upgraded(is_upgraded_);
   kept.mutable_aside()->Add(aside_.begin(), aside_.end());
   kept.mutable_robots()->Add(robots_.begin(), robots_.end());
   has_file_ |=
@@ -282,7 +279,7 @@ void Replica::tell_peers() {
   mesh_.set_order_mark(*message.mutable_order_news()->mutable_mark() = mark());
   for (const Peer& peer : std::views::values(peers_)) {
     wire::Channel* channel = mesh_.channel(peer.link);
-    if (channel != nullptr && peer.speaks) channel->send(message);
+    if (channel != nullptr) channel->send(message);
   }
 }
 
@@ -293,20 +290,19 @@ std::optional<BookVersion> Replica::version_of(std::uint64_t digest) const {
   return version_ - (found - digests_.begin());
 }
 
-Replica::Peer* Replica::on_peer(Instant now, LinkId link, const wire::OrderMark* mark) {
+Replica::Peer* Replica::on_peer(Instant now, LinkId link, const wire::OrderMark& mark) {
   const std::string& name = mesh_.name_at(link);
   if (name == name_ || (peers_.size() >= wire::kMaxRelays && !peers_.contains(name)))
     return nullptr;
   Peer& peer = peers_[name];
   peer.link = link;
   peer.heard = now;
-  peer.mark = mark != nullptr ? *mark : wire::OrderMark();
-  peer.speaks = mark != nullptr;
+  peer.mark = mark;
   return &peer;
 }
 
 void Replica::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
-  Peer* peer = on_peer(now, link, hello.has_orders() ? &hello.orders() : nullptr);
+  Peer* peer = on_peer(now, link, hello.orders());
   if (peer == nullptr) return;
   review(now);
   members_.on_greeting(mesh_.name_at(link), hello.address(),
@@ -330,14 +326,14 @@ void Replica::on_peer_news(Instant now, LinkId link, const wire::OrderNews& news
     members_.merge(news.members());
     peer->second.members_taken = news.members().digest();
   }
-  if (Peer* peer = news.has_mark() ? on_peer(now, link, &news.mark()) : nullptr)
+  if (Peer* peer = news.has_mark() ? on_peer(now, link, news.mark()) : nullptr)
     serve_peer(now, *peer);
   review(now);
 }
 
 void Replica::serve_peer(Instant now, Peer& peer) {
   wire::Channel* channel = mesh_.channel(peer.link);
-  if (channel == nullptr || !peer.speaks || !peer.is_here(now)) return;
+  if (channel == nullptr || !peer.is_here(now)) return;
   wire::Courier* courier = &mesh_.courier(peer.link);
   peer.feed.serve(now, peer.mark.digest() != book_.digest(), edition_, *channel, courier);
   // An operator tells each relay of a lift, so the history seldom has to follow the book.
@@ -470,8 +466,7 @@ Hearing Replica::count_echoes(Instant now) {
     }
     ++hearing.known;
     hearing.unbroken += theirs.was_sure() ? 1 : 0;
-    // The earlier release's word is good enough for a relay that has just run that release itself.
-    if (!theirs.sure() || !(theirs.has_was_sure() ? theirs.was_sure() : is_upgraded_)) continue;
+    if (!theirs.sure() || !theirs.was_sure()) continue;
     hearing.vouched = true;
     hearing.roll = std::max(hearing.roll, theirs.roll() == 0 ? kWholeRoll : theirs.roll());
   }
@@ -538,7 +533,9 @@ Confirmation Replica::confirmation(Instant now, BookVersion version) const {
     const auto peer = peers_.find(name);
     vote.must_hear = promised_ == kUnbound && peer == peers_.end() ? kUnbound : must_hear;
     if (peer == peers_.end() || !peer->second.is_here(now)) continue;
-    vote.state = peer->second.speaks ? state_of(peer->second.mark.saved()) : Holder::TOO_OLD;
+    const wire::OrderMark& theirs = peer->second.mark;
+    vote.state =
+        theirs.sure() && !theirs.has_was_sure() ? Holder::TOO_OLD : state_of(theirs.saved());
   }
   for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
     if (votes.contains(relay.name())) votes[relay.name()].address = relay.address();

@@ -108,7 +108,7 @@ class Replica {
     [[nodiscard]] bool is_here(Instant now) const;
   };
 
-  Peer* on_peer(Instant now, LinkId link, const wire::OrderMark* mark);
+  Peer* on_peer(Instant now, LinkId link, const wire::OrderMark& mark);
   void take(Instant now, const wire::Edition& edition);
   void take_aside(Instant now);
   void lift_void_orders(Instant now);
@@ -135,7 +135,6 @@ class Replica {
   const Instant started_;
   const Instant found_by_;  // Each running node that dials this relay has reached it by then.
   const bool has_seeds_;
-  const bool is_upgraded_;  // Its disk has been this relay's since an earlier release.
   Instant reviewed_;
   Instant next_look_at_seeds_;
 

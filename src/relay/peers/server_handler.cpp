@@ -74,10 +74,8 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   }
   // Another cell's pinned robots have only these few slots, and need them between their frames.
   if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
-  if (offer.has_path_us()) {
-    offer.set_path_us(wire::to_wire(
-        parts_.overload.round_trip(now, Duration(offer.path_us()), from_seconds(server.path_s()))));
-  }
+  offer.set_path_us(wire::to_wire(
+      parts_.overload.round_trip(now, Duration(offer.path_us()), from_seconds(server.path_s()))));
   if (!parts_.pool.on_offer(now, server, offer)) return;
   if (offer.wants_running()) parts_.running_wanted_until = now + kForgetPeerAfter;
   if (server.is_shadow())

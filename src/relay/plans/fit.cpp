@@ -26,9 +26,7 @@ Fit::Fit(const wire::ModelOutput& output, const wire::Profile& robot)
       turning_{limit_of(robot.max_turn_rate_urad_s()), robot.min_radius_um() / 1e6},
       lease_(robot.expire_after_us() > 0 ? Duration(robot.expire_after_us())
                                          : guard::kMaxExpireAfter),
-      // A robot of 0.4.0 states no margin. It would log a slowed plan as the model's own.
-      may_slow_(robot.has_start_margin_us()),
-      tolerance_(may_slow_ ? tolerance_of(output) : 0) {}
+      tolerance_(tolerance_of(output)) {}
 
 Result<double> Fit::slowing(std::span<const Steering> steps, Duration each) const {
   double times = 1;
@@ -51,8 +49,7 @@ Result<double> Fit::slowing(std::span<const Steering> steps, Duration each) cons
 
 double Fit::slowing_of_own(std::span<const Steering> steps, Duration each) const {
   double times = 1;
-  for (std::size_t nth = 0; may_slow_ && nth < steps.size() && is_reached(nth, each, times);
-       ++nth) {
+  for (std::size_t nth = 0; nth < steps.size() && is_reached(nth, each, times); ++nth) {
     const double over = std::min(times_the_limit(steps[nth]), 1.0 + wire::kMaxTolerance);
     if (over > 1 + kRounding) times = std::max(times, over);
   }
@@ -87,11 +84,9 @@ double Fit::times_the_limit(Steering step) const {
 tl::unexpected<Error> Fit::too_fast(std::size_t nth, Steering step, double most) const {
   const bool linear = std::abs(step.linear_m_s) > most * max_m_s_;
   const double limit = linear ? max_m_s_ : turning_.max_rad_s;
-  return fail("step {} has {:.4g} {}, and {} is {:g}; {}", nth,
+  return fail("step {} has {:.4g} {}, and {} is {:g}; model.output.tolerance allows {:.4g}", nth,
               linear ? step.linear_m_s : step.angular_rad_s, linear ? "m/s" : "rad/s",
-              linear ? "max_speed" : "max_turn_rate", limit,
-              may_slow_ ? fmt::format("model.output.tolerance allows {:.4g}", most * limit)
-                        : "upgrade the robot to have such plans slowed");
+              linear ? "max_speed" : "max_turn_rate", limit, most * limit);
 }
 
 }  // namespace leash::relay

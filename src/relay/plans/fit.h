@@ -23,7 +23,6 @@ class Fit {
   [[nodiscard]] Result<> can_turn(Steering step) const;
   // The step on its own curve, no faster than the limits.
   [[nodiscard]] Velocity within_limits(Steering step) const;
-  [[nodiscard]] bool may_slow() const { return may_slow_; }
   [[nodiscard]] Turning turning() const { return turning_; }
 
  private:
@@ -34,7 +33,6 @@ class Fit {
   double max_m_s_;
   Turning turning_;
   Duration lease_;
-  bool may_slow_;
   double tolerance_;
 };
 

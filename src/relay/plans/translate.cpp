@@ -91,8 +91,7 @@ Result<> from_waypoints(const wire::ModelOutput& output, const Fit& fit, wire::P
     return fail("the path turns away faster than a min_turn_radius_m of {:g} can follow",
                 fit.turning().min_radius_m);
   }
-  const double spread_by =
-      fit.may_slow() ? spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s) : 1;
+  const double spread_by = spread(waypoints, to_seconds(given), onset.age_s, onset.robot_m_s);
   const Duration apart = slow_down(given, std::max(times, spread_by), plan);
   const Duration step = std::min(apart, kLongestSteer);
   const auto steps =

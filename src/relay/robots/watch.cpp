@@ -31,8 +31,7 @@ void Watch::sweep(Instant now, const Fleet& fleet) {
   standing_by_.clear();
   for (const RobotLink& robot : fleet.robots()) {
     if (!robot.attached()) ++standing_by_[robot.last().primary()];
-    if (robot.attached() && robot.takes_grants() && robot.is_heard(now))
-      ++watchers_[robot.last().standby()];
+    if (robot.attached() && robot.is_heard(now)) ++watchers_[robot.last().standby()];
   }
   std::erase_if(doubts_, [&](const auto& entry) { return entry.second.last < now - kDoubtsKept; });
 }

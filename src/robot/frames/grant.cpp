@@ -12,7 +12,7 @@ bool Grant::allows(Instant now, Instant captured, bool deaf) const {
 
 void Grant::on_sent(Instant now, FrameNumber frame, Instant captured, std::size_t bytes,
                     const wire::Path& path) {
-  // A relay of 0.4.0 does not answer frames, and asks for every one.
+  // A grant with no bound, as the peers of bench/ give, waits for no answer.
   if (frames_ == 0) return;
   unanswered_.push_back({frame, captured, now, now + path.patience_for(bytes), bytes});
 }

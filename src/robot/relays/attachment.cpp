@@ -62,12 +62,6 @@ bool is_poor(Instant now, const RelayLink& standby) {
   return standby.frame_race.is_barred() || standby.race.avoidance.at_longest(now);
 }
 
-// With no race, only a move can show whether frames would reach the other relay.
-bool is_worth_a_try(Instant now, const RelayLink& relay, const RelayLink& primary) {
-  return primary.loses_frames && !can_race_frames(relay, primary) && relay.welcome >= wire::SCANT &&
-         !is_poor(now, relay);
-}
-
 }  // namespace
 
 Attachment::Attachment(Instant now, const std::string& robot,
@@ -204,7 +198,6 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   if (current->welcome == wire::CLOSED) return other->welcome != wire::CLOSED ? other : nullptr;
   // Quick echoes and many slots are of no use where no frame arrives.
   if (other->frame_race.is_barred()) return nullptr;
-  if (is_worth_a_try(now, *other, *current)) return other;
   const bool better = is_nearer(*other, *current) || (wants_plans && has_offered_more(*other));
   return better || is_home(now, *other) ? other : nullptr;
 }
@@ -236,8 +229,7 @@ void Attachment::attach(Instant now, RelayLink& relay) {
   first_attached_ = std::min(first_attached_, now);
   if (RelayLink* last = primary()) {
     if (now >= last->path().overdue_at()) last->left_for_dead = now;
-    if (relay.race.primary_has_lost() || is_worth_a_try(now, relay, *last))
-      last->race.avoidance.set_longest(now);
+    if (relay.race.primary_has_lost()) last->race.avoidance.set_longest(now);
     if (relay.frame_race.primary_has_lost()) last->frame_race.bar();
     last->loses_frames = false;
   }

@@ -59,8 +59,6 @@ void Heartbeats::on_echo(Instant now, RelayLink& from, const wire::Echo& echo,
 
 void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primary,
                       const std::function<void(RelayLink&)>& send) {
-  watched_ = std::ranges::all_of(
-      links, [](const RelayLink& relay) { return relay.beat > 0s || relay.echo_sequence == 0; });
   doubts_ = primary != nullptr && (now >= primary->path().overdue_at() || now >= answer_due_);
   deaf_ = links.size() > 1 && std::ranges::all_of(links, [&](const RelayLink& relay) {
             return now - kProbePeriod >= relay.path().overdue_at();
@@ -111,8 +109,7 @@ void Heartbeats::measure_radio(Instant now, RelayLink& standby) {
 }
 
 Duration Heartbeats::slack(const RelayLink* primary) const {
-  return primary != nullptr && watched_ ? std::max<Duration>(0s, 2 * primary->beat - kStandbyPeriod)
-                                        : 0s;
+  return primary != nullptr ? std::max<Duration>(0s, 2 * primary->beat - kStandbyPeriod) : 0s;
 }
 
 Instant Heartbeats::next_usual(const RelayLink& relay, const RelayLink* primary) const {
@@ -128,7 +125,7 @@ Instant Heartbeats::next_usual(const RelayLink& relay, const RelayLink* primary)
                                                                            : latest;
   }
   const Duration alone = in_turn_ ? kInTurnPeriod : kIdlePeriod;
-  if (!watched_ || relay.beat <= alone) return sent + alone;
+  if (relay.beat <= alone) return sent + alone;
   if (unsettled_) return sent + std::max(alone, relay.beat / 4);
   if (relay.loses_frames) return sent + std::min(relay.beat, kIdlePeriod);
   return std::min(latest, std::max(sent, heard_) + relay.beat);

@@ -19,7 +19,7 @@ struct RelayLink {
   std::string name;
   std::uint64_t rank = 0;
   Race race;         // Against the primary.
-  Duration beat{};   // The silence that it allows. Zero from 0.4.0, which raises no alarms.
+  Duration beat{};   // The silence that it allows.
   Duration slack{};  // By which its heartbeats are rarer than a small fleet's.
   std::uint64_t echo_sequence = 0;
   // A standby's heartbeats since they were last counted toward the radio's loss.
@@ -35,7 +35,7 @@ struct RelayLink {
   } witness;
   wire::Welcome welcome = wire::CLOSED;
   std::uint32_t reach = 0;    // Its slots that suit the robot, unless all are broken.
-  std::uint32_t servers = 0;  // A digest of those that it hears. Zero from 0.4.0.
+  std::uint32_t servers = 0;  // A digest of those that it hears. Zero before its first echo.
   bool wants_sample = false;
   Instant left_for_dead = Instant::min();
   bool too_late = false;  // It says that its servers cannot answer this robot in time.

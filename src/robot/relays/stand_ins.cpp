@@ -75,7 +75,7 @@ bool StandIns::hold_frames(Instant now, std::span<const RelayLink> links,
 }
 
 Instant StandIns::due(const RelayLink& other, const RelayLink& primary) const {
-  if (&primary == &other || !can_race_frames(other, primary)) return kNever;
+  if (&primary == &other || other.servers == 0 || primary.servers == 0) return kNever;
   return other.frame_race.next_round(suspected_ && primary.throttle == 0s);
 }
 

@@ -18,11 +18,6 @@ struct FrameNews {
   Instant on_way_until = kNever;  // If one is on its way.
 };
 
-// A relay of 0.4.0 answers no stand-in.
-inline bool can_race_frames(const RelayLink& relay, const RelayLink& primary) {
-  return relay.servers != 0 && primary.servers != 0;
-}
-
 // `links` holds the primary too.
 class StandIns {
  public:

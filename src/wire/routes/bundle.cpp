@@ -58,7 +58,7 @@ bool DialledBundle::on_dialled(LinkId session, const std::string& relay, bool ta
   const std::size_t index = index_of(session);
   legs_[index].heard = now;
   if (!relay_.empty()) {
-    legs_[index].astray = relay != relay_ || !takes_probes;
+    legs_[index].astray = relay != relay_;
     probe(now, index);
     return false;
   }
@@ -69,9 +69,6 @@ bool DialledBundle::on_dialled(LinkId session, const std::string& relay, bool ta
   choice_.set_usable(index, true);
   // It need only differ from those of this node's other links, in this run and earlier ones.
   if (has_several()) token_ = stable_hash(address_, to_wire(now)) | 1;
-  for (Leg& leg : legs_) {
-    if (!takes_probes && leg.joins) sessions_.close_session(std::exchange(leg.session, {}));
-  }
   return true;
 }
 

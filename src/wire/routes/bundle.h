@@ -17,8 +17,8 @@ class DialledBundle {
   // Dials by every interface.
   DialledBundle(Sessions& sessions, std::string site, std::string address);
 
-  // True if the link is up with this session. `takes_probes` is false for a relay of 0.4.0, which
-  // knows one session for each node.
+  // True if the link is up with this session. `takes_probes` is false on an archive's link, which
+  // has one interface and carries only lists of keys.
   bool on_dialled(LinkId session, const std::string& relay, bool takes_probes);
   void send(std::string_view bytes);
   // False if it has already come by another route.
@@ -39,7 +39,7 @@ class DialledBundle {
   };
 
   [[nodiscard]] std::size_t index_of(LinkId session) const;
-  [[nodiscard]] bool has_several() const { return takes_probes_ && legs_.size() > 1; }
+  [[nodiscard]] bool has_several() const { return legs_.size() > 1; }
   void tend(Instant now);
   void probe(Instant now, std::size_t index);
   void send_load(Instant now, std::string_view bytes);

@@ -42,8 +42,6 @@ class Channel {
   Received receive(Instant now, std::string_view datagram, Envelope& message);
   // Tells the far end's Courier how its bursts fare, and frees those that will never be whole.
   void describe(Instant now, Intake& intake);
-  // From the first piece of the last whole burst until its last. Zero if parts have come since.
-  [[nodiscard]] Duration spread() const { return spread_; }
 
   // The share of the datagrams recently sent to this end that never came, outages aside.
   [[nodiscard]] double inbound_loss() const { return arrivals_.loss(); }
@@ -75,6 +73,7 @@ class Channel {
   std::vector<Assembly> assemblies_;
   std::uint32_t cut_short_ = 0;
   Instant reassured_ = kNever;  // When a slow burst last got a receipt, if they get any.
+  // From the first piece of the last whole burst until its last. Zero if parts have come since.
   Duration spread_{};
   std::unique_ptr<Arrivals> begun_;  // The numbers of messages in parts. Most links see none.
   Arrivals arrivals_;

@@ -1,11 +1,9 @@
 """Sites whose relays start only once their configs and keyring are ready."""
 import json
-import os
 import re
 import time
-from pathlib import Path
 
-from rig import isolate, need, now, run
+from rig import isolate, now, run
 from rig.orders import kill
 from script import start_site
 
@@ -43,15 +41,6 @@ def configure(site, i, **keys):
 def start_all(site):
     for i in range(len(site.relays)):
         site.start_relay(i)
-
-
-def build_in(variable):
-    need(os.environ.get(variable), f"set {variable} to the older release's build folder")
-    return Path(os.environ[variable])
-
-
-def start_old(site, i, build):
-    site.relays[i] = site.spawn(f"relay-{i}", build / "leash", "relay", f"relay-{i}.toml")
 
 
 def stop(site, i):

@@ -2,7 +2,7 @@
 import json
 import socket
 
-from .basics import KNOWS_PRETEND, LEASH, free_port, need, wait_for
+from .basics import LEASH, free_port, need, wait_for
 
 
 class Archive:
@@ -12,7 +12,7 @@ class Archive:
         self.site, self.port = site, free_port()
         self.folder = site.folder / "archive"
         self.line = f'archive = "127.0.0.1:{self.port}"'
-        pretend = 'hardware = "pretend"\n' * KNOWS_PRETEND
+        pretend = 'hardware = "pretend"\n'
         site.write("archive.toml", f'{pretend}folder = "archive"\nkeyring = "{keyring}"\n'
                                    f"relays = {json.dumps(site.dialled)}\n"
                                    f'listen = "127.0.0.1:{self.port}"\n{more}\n')

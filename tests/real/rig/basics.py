@@ -12,8 +12,6 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 BUILD = Path(os.environ.get("LEASH_BUILD", ROOT / "build")).resolve()
 LEASH = BUILD / "leash"
-# The programs of 0.4.0 refuse the key `hardware`, and check nothing that it would waive.
-KNOWS_PRETEND = b"rendered_cameras" in LEASH.read_bytes()
 
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 _given = set()

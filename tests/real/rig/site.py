@@ -10,14 +10,14 @@ import tempfile
 from pathlib import Path
 
 from .archive import Archive
-from .basics import BUILD, KNOWS_PRETEND, LEASH, ROOT, free_port, get, need, run, wait_for
+from .basics import BUILD, LEASH, ROOT, free_port, get, need, run, wait_for
 from .models import SMALL
 from .network import Proxy
 from .robot import Robot
 
 LIBRARY = BUILD / "src/library/libleash.so"
 REAL = "require_real_time = false\n"
-PRETEND = 'hardware = "pretend"\n' if KNOWS_PRETEND else REAL
+PRETEND = 'hardware = "pretend"\n'
 
 
 class Site:
