@@ -3,12 +3,13 @@
 
     bench/upgrade.py OLD_BUILD build --seed 1 --roles robot,relay,server,archive --back
 
-OLD_BUILD is one of 0.4.0. Each build folder needs the targets `leash` and `leash_shared`. There are
+OLD_BUILD is one of 0.5.0. Each build folder needs the targets `leash` and `leash_shared`. There are
 more relays than a server links to, so that nodes which choose relays differently can miss each
-other. Configs change only as the changelog's checklist says.
+other. An operator holds two robots throughout. After each pass, the other release lifts that hold.
 
-The exit status is 1 if a node ended by itself, a robot stood for 2 s without being restarted, the
-site did not end up well and on one relay, or a log lost a record or broke a promise.
+The exit status is 1 if a node ended by itself, a held robot moved, another stood for 2 s without
+being restarted, the site did not end up well and on one relay, or a log lost a record or broke a
+promise.
 """
 
 import argparse
@@ -27,8 +28,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 RELAYS, SERVERS, ROBOTS = 6, 4, 8
+HELD = ("robot-0", "robot-1")
 STEP_S = 4
 SETTLE_S = 20
+PRETEND = 'hardware = "pretend"\n'
 
 
 def free_ports() -> Iterator[int]:
@@ -47,31 +50,31 @@ class Site:
         self.new = new
         self.folder, self.stack = folder, stack
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.lives: list[Path] = []  # What each of the robots' processes printed.
+        self.lives: dict[str, list[Path]] = {}  # What each of a robot's processes printed.
         self.faults: list[str] = []
         ports = free_ports()
         self.addresses = [f"127.0.0.1:{next(ports)}" for _ in range(RELAYS)]
         self.run(old / "leash", "keys", "init", "keyring.toml")
+        self.run(old / "leash", "keys", "issue", "keyring.toml", "desk", "--role", "operator")
         self.robots = {build: self.compile_robot(build) for build in (old, new)}
-        seeds, archive = f"relays = {self.addresses[:3]}\n", f"127.0.0.1:{next(ports)}"
+        seeds, archive = f"relays = {self.addresses}\n", f"127.0.0.1:{next(ports)}"
         self.configs = {f"relay-{i}": f'{seeds}name = "relay-{i}"\naddress = "{address}"\n'
                                       f'listen = "{address}"\nkeyring = "keyring.toml"\n'
                         for i, address in enumerate(self.addresses)}
-        self.configs["archive"] = (f'folder = "archive"\nkeyring = "keyring.toml"\n'
-                                   f'listen = "{archive}"\n')
+        self.configs["archive"] = (f'{PRETEND}{seeds}folder = "archive"\n'
+                                   f'keyring = "keyring.toml"\nlisten = "{archive}"\n')
         for name in (f"server-{i}" for i in range(SERVERS)):
             port = next(ports)
             self.spawn(f"model-{name}", old, old / "leash", "fake-model", "openpi", "--port",
                        str(port), "--set", "median_ms=100")
             self.configs[name] = (f'{seeds}key = "{name}.key"\nslots = 4\n'
                                   f'model.url = "ws://127.0.0.1:{port}"\n'
+                                  'model.output.kind = "velocities"\nmodel.output.step_ms = 100\n'
                                   'model.instruction.warm_up = "drive to x=1 y=0"\n')
         for name in (f"robot-{i}" for i in range(ROBOTS)):
-            self.configs[name] = (f'{seeds}key = "{name}.key"\nrequire_real_time = false\n'
+            self.configs[name] = (f'{PRETEND}{seeds}key = "{name}.key"\npose_on_map = true\n'
                                   f'[log]\nfolder = "{name}"\nkeep_days = 1\n'
                                   f'archive = "{archive}"\n')
-        pretend = 'hardware = "pretend"\n'
-        self.checklist = {"robot": pretend, "archive": pretend + seeds}
         for name in self.configs:
             if role_of(name) in ("robot", "server"):
                 self.run(old / "leash", "keys", "issue", "keyring.toml", name, "--role",
@@ -117,19 +120,36 @@ class Site:
     def start(self, name: str, build: Path) -> None:
         self.stop(name)
         role = role_of(name)
-        steps = self.checklist.get(role, "") if build == self.new else ""
-        (self.folder / f"{name}.toml").write_text(steps + self.configs[name])
+        (self.folder / f"{name}.toml").write_text(self.configs[name])
         if role == "robot":
-            command = [str(self.robots[build]), f"{name}.toml", "900", "0"]
-            self.lives.append(self.spawn(name, build, *command))
+            command = ["stdbuf", "-oL", str(self.robots[build]), f"{name}.toml", "900", "0"]
+            self.lives.setdefault(name, []).append(self.spawn(name, build, *command))
         else:
             self.spawn(name, build, build / "leash", role, f"{name}.toml")
 
-    def move_to(self, build: Path, order: list[str]) -> None:
+    def order(self, build: Path, *words: str) -> str:
+        return self.ask(build, "order", *words, "--why", "an upgrade", "--json", "--key",
+                        "desk.key", "--relay", ",".join(self.addresses))
+
+    def speeds(self, name: str) -> list[float]:
+        return [speed for life in self.lives[name] for speed in speeds_in(life)]
+
+    def move(self, start: Path, build: Path, order: list[str]) -> None:
+        hold = json.loads(self.order(start, "hold", "--robots", ",".join(HELD), "--wait"))["id"]
+        time.sleep(1)
+        held = {name: len(self.speeds(name)) for name in HELD}
         for name in order:
             self.start(name, build)
             time.sleep(STEP_S)
+        for name, since in held.items():
+            speeds = self.speeds(name)[since:]
+            print(f"{name}, held: {len(speeds)} speeds, the highest {max(speeds)}")
+            if any(speeds):
+                self.faults.append(f"{name} moved under the hold")
+        self.order(build, "lift", hold)
         time.sleep(SETTLE_S)
+        if not all(self.speeds(name)[-1] for name in HELD):
+            self.faults.append(f"on {build}, a robot stood after the lift")
         status = json.loads(self.ask(build, "status", "--json", *self.addresses))
         robots = [relay["robots"] for relay in status["relays"]]
         if max(robots) < ROBOTS:
@@ -139,7 +159,8 @@ class Site:
         robots = [name for name in self.configs if role_of(name) == "robot"]
         for name in reversed(self.configs):  # Robots go before their servers and their archive.
             self.stop(name)
-        stands = [longest_stand_s(life) for life in self.lives]
+        stands = [longest_stand_s(life) for name in robots if name not in HELD
+                  for life in self.lives[name]]
         print(f"longest stands, s: {stands}")
         if max(stands) >= 2:
             self.faults.append("a robot stood")
@@ -153,9 +174,14 @@ def role_of(name: str) -> str:
     return name.partition("-")[0]
 
 
+def speeds_in(output: Path) -> list[float]:
+    """A robot prints its speed once a second."""
+    return [float(speed) for speed in re.findall(r"to go, at (\S+) m/s", output.read_text())]
+
+
 def longest_stand_s(output: Path) -> int:
-    """From its first motion on. A robot prints its speed once a second."""
-    speeds = [float(speed) for speed in re.findall(r"to go, at (\S+) m/s", output.read_text())]
+    """From its first motion on."""
+    speeds = speeds_in(output)
     if not speeds:
         raise SystemExit(f"a robot never ran: {output.read_text()}")
     since = list(itertools.dropwhile(lambda speed: speed == 0, speeds))
@@ -181,9 +207,9 @@ def main() -> int:
                 order.sort(key=lambda name: roles.index(role_of(name)))
             print(*order, flush=True)
             time.sleep(SETTLE_S)
-            site.move_to(flags.new, order)
+            site.move(flags.old, flags.new, order)
             if flags.back:
-                site.move_to(flags.old, order)
+                site.move(flags.new, flags.old, order)
             site.end_and_judge()
         if site.faults:
             print(*site.faults, f"Kept in {shutil.copytree(folder, f'{folder}-kept')}", sep="\n")
