@@ -281,7 +281,7 @@ def test_the_watcher_frees_no_site_that_lacks_an_earlier_releases_order(make_sit
     office = Office(make_site, leeds=1)
     leeds = office["leeds"]
     kill(*leeds.relays)
-    shutil.copy(ROOT / "tests/release-0.5.0/sites/region/relay-a.orders",
+    shutil.copy(ROOT / "tests/release-b9fe3438/sites/region/relay-a.orders",
                 leeds.folder / "relay-0.orders")
     with open(leeds.folder / "relay-0.toml", "a") as config:
         config.write('\nretired = ["relay-a"]')

@@ -11,7 +11,7 @@ from rig import LEASH, ROOT, SMALL, Kserve, Robot, isolate, now, slow, steady, w
 from rig.orders import stand
 from rig.ros import RosRobot
 
-STORED = ROOT / "tests/release-0.5.0"
+STORED = ROOT / "tests/release-b9fe3438"
 
 
 def restore(source, folder):
@@ -22,7 +22,7 @@ def restore(source, folder):
 
 
 @pytest.mark.parametrize("name", ["own-log", "archive"])
-def test_a_log_of_0_5_0_opens_whole(make_site, name):
+def test_a_log_of_the_preview_opens_whole(make_site, name):
     site, log = make_site(relays=0), STORED / name
     assert site.leash("log", "verify", log).returncode == 0
     assert site.leash("audit", log).returncode == 0
@@ -37,7 +37,7 @@ def test_a_log_of_0_5_0_opens_whole(make_site, name):
 
 
 @pytest.mark.parametrize("keyring", ["0.2.0/keyring.toml", "0.3.0/keyring.toml",
-                                     "0.5.0/sites/region/leeds.toml"])
+                                     "b9fe3438/sites/region/leeds.toml"])
 def test_a_note_still_refuses_a_keyring_from_before_a_revocation(make_site, keyring):
     site, keyring = make_site(relays=0), ROOT / f"tests/release-{keyring}"
     restore(keyring.parent, site.folder / "old")
@@ -49,7 +49,7 @@ def test_a_note_still_refuses_a_keyring_from_before_a_revocation(make_site, keyr
     assert site.leash("relay", "relay.toml", "--check").returncode == 0
 
 
-def test_a_site_of_0_5_0_starts_with_its_keys_orders_and_restraints(make_site):
+def test_a_site_of_the_preview_starts_with_its_keys_orders_and_restraints(make_site):
     isolate()
     site = make_site(relays=0)
     restore(STORED / "sites", site.folder)
@@ -76,7 +76,7 @@ def test_a_site_of_0_5_0_starts_with_its_keys_orders_and_restraints(make_site):
     assert "zone.key." not in site.said("zone")
 
 
-def test_ros_restraints_of_0_5_0_stand(make_site):
+def test_ros_restraints_of_the_preview_stand(make_site):
     isolate()
     site = make_site()
     restore(STORED / "ros-restraints", site.folder / "ros.log")
