@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/intake.h"
+#include "io/disk/posix_disk.h"
 #include "log/images/images.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
@@ -112,6 +113,13 @@ TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
   EXPECT_TRUE(mark());
   now_ += 6h;
   EXPECT_TRUE(halt());
+}
+
+// Just under 100 MB are saved there. A halt may use the upper half of a fifth of a day's bytes.
+TEST_F(Clips, KeepTheBudgetThatRelease050Saved) {
+  const auto stored = io::open_disk(LEASH_SOURCE_DIR "/tests/release-0.5.0/own-log").value();
+  EXPECT_TRUE(ClipBudget(*stored, 0.99e9, now_, {}).admit(now_, false));
+  EXPECT_FALSE(ClipBudget(*stored, 1.01e9, now_, {}).admit(now_, false));
 }
 
 TEST_F(Clips, ALoweredBudgetCutsTheSavingsOfABoardWithNoClock) {

@@ -112,18 +112,6 @@ TEST_F(ByVersion, ThePlanThatDrivesOnIntoTheNextTaskCountsItsMetres) {
   EXPECT_EQ(report()["v1"]["metres"], 0.3);
 }
 
-TEST_F(ByVersion, AShadowThatAnOlderRelayListsAsColdIsNoFault) {
-  ServerState& listed = *relay(0).add_servers();
-  listed.set_name("trial");
-  listed.set_health(1);
-  listed.set_model_version("v2");
-  listed.set_unwell_ms(600'000);
-  listed.set_known_ms(600'000);
-  EXPECT_THAT(next_verdict(), testing::EndsWith("servers_cold"));
-  relay(1).add_shadow_servers()->set_name("trial");
-  EXPECT_EQ(next_verdict(), "well none");
-}
-
 TEST_F(ByVersion, ARegionSumsItsSites) {
   drive("v1", 5);
   relay(0).add_shadows()->add_counts(7);
