@@ -38,5 +38,6 @@ A robot's link to its archive has no protocol name, so an older archive is not r
 `tests/release-0.5.0` was taken to hold the files of 505061d9. They were the preview's, which had the same version number. They had no
 list of members, saved pin, clip budget or fleet manager's messages. They are now `tests/release-b9fe3438`, and 505061d9's programs made the new folder.
 
-Seeded reports were expected to stay the same, and did not. Each offer is three bytes shorter without `follows_places`, which moves the
-simulated network's timing: `failover` drove 6,977 m, and had driven 6,944. With those three bytes put back as padding, the reports were the same again.
+Seeded reports were expected to stay the same, and did not: `failover` drove 6,977 m, and had driven 6,944. There were two causes.
+Each offer is three bytes shorter without `follows_places`. And a robot that named no primary had been taken for one of 0.4.0. That also caught a new robot whose
+frame overtook its first heartbeat as an attached robot, and such a frame now gets its echo at once. With both put back, the reports were the same again.
