@@ -213,6 +213,12 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Robots and slots must meet](placement.md) | current |
 | [Three reasons to move](three-reasons.md) | current |
 
+## Releases
+
+| note | status |
+| --- | --- |
+| [Which old nodes must work](old-nodes.md) | current |
+
 ## Sites
 
 | note | status |
