@@ -127,8 +127,8 @@ def test_a_robot_keeps_its_orders_restraints_fault_and_pin_and_then_drives(site)
     def stands_for(*texts):
         standing = "\n".join(robot.do("robot.restraints()"))
         return all(text in standing for text in texts)
-    assert wait_for(lambda: stands_for("wet floor", "fire drill", "a hold from the robot's own",
-                                       "0.3 m/s", "base's fault"), 20), robot.do("robot.restraints()")
+    texts = "wet floor", "fire drill", "a hold from the robot's own", "0.3 m/s", "base's fault"
+    assert wait_for(lambda: stands_for(*texts), 20), robot.do("robot.restraints()")
     assert 'a pin to "nav/1" stands' in robot.said()
 
     for name in "relay-a", "relay-b":
