@@ -67,15 +67,21 @@ function(leash_library name)
   target_link_libraries(leash_${name} PUBLIC ${ARGN})
 endfunction()
 
-# leash_test(NAME [LABEL label] [ALONE] [DRIVES] DEPS...) makes NAME_test from this folder's .cpp files. Tests
-# labelled `threaded` also run under ThreadSanitizer. Those labelled `fleet` start whole fleets of
-# processes, and take eight of ctest's jobs. Those that use every core run ALONE. A robot
+# leash_test(NAME [LABEL label] [ALONE] [DRIVES] [REAL_TIME filter] [CORES count] DEPS...) makes
+# NAME_test from this folder's .cpp files. Tests labelled `threaded` also run under ThreadSanitizer.
+# Those labelled `fleet` start processes of the program. Those that use every core run ALONE. A robot
 # stands while its disk is slow, so fleets, and other tests in which one DRIVES in real time, keep
 # their files in memory. They make the slow syncs and power cuts that they want.
+#
+# The tests that match REAL_TIME, a filter of GoogleTest's with no minus, need a calm host. Each
+# runs under tools/witness.py, on two CORES by default, and its label ends in `-real-time`.
 function(leash_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "ALONE;DRIVES" LABEL "")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "ALONE;DRIVES" "LABEL;REAL_TIME;CORES" "")
   if(NOT arg_LABEL)
     set(arg_LABEL unit)
+  endif()
+  if(NOT arg_CORES)
+    set(arg_CORES 2)
   endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
@@ -88,10 +94,9 @@ function(leash_test name)
   if(LEASH_SANITIZE)
     set(timeout_s 1800)
   endif()
-  set(properties LABELS ${arg_LABEL} TIMEOUT ${timeout_s} RUN_SERIAL ${arg_ALONE})
+  set(properties TIMEOUT ${timeout_s} RUN_SERIAL ${arg_ALONE})
   if(arg_LABEL STREQUAL fleet)
     add_dependencies(${name}_test leash)
-    list(APPEND properties PROCESSORS 8)
   endif()
   if(arg_LABEL STREQUAL fleet OR arg_DRIVES)
     list(APPEND properties ENVIRONMENT TEST_TMPDIR=/dev/shm/)
@@ -100,6 +105,17 @@ function(leash_test name)
     add_custom_target(${arg_LABEL}_tests)
   endif()
   add_dependencies(${arg_LABEL}_tests ${name}_test)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
+  set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  if(NOT arg_REAL_TIME STREQUAL "*")
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-${arg_REAL_TIME}"
+                         PROPERTIES ${properties} LABELS ${arg_LABEL})
+  endif()
+  if(arg_REAL_TIME)
+    # CMake 3.25 has no other launcher for tests. Each discovery reads it at once.
+    set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR
+      "${PROJECT_SOURCE_DIR}/tools/witness.py" --cores ${arg_CORES} ${CMAKE_CROSSCOMPILING_EMULATOR})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "${arg_REAL_TIME}"
+                         PROPERTIES ${properties} LABELS ${arg_LABEL}-real-time SKIP_RETURN_CODE 77
+                                    PROCESSORS ${arg_CORES} PROCESSOR_AFFINITY TRUE)
+  endif()
 endfunction()

@@ -1,1 +1,1 @@
-leash_test(bases LABEL threaded leash_bases leash::robot)
+leash_test(bases LABEL threaded REAL_TIME "Descriptor.*:KeeperOnCan.*" leash_bases leash::robot)

@@ -44,7 +44,7 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
   const audit::Report report = audit::audit_logs({logs}).value();
   EXPECT_EQ(report.robots, 10);
   EXPECT_EQ(report.broken_promises, report.verdict.missed_ticks)
-      << testing::PrintToString(report.findings);
+      << "BROKEN PROMISE: " << testing::PrintToString(report.findings);
   for (const auto& robot : std::filesystem::directory_iterator(logs)) {
     const std::vector<log::Record> records = test::read_log(robot).records;
     Duration origin{};
@@ -57,7 +57,7 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
                                         return one.late >= 8ms && one.at <= due + 2 * kTickPeriod &&
                                                one.at + one.late >= due - kTickPeriod;
                                       }))
-          << robot << " missed tick " << record.tick();
+          << "BROKEN PROMISE: " << robot << " missed tick " << record.tick();
     }
   }
 }

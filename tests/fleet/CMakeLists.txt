@@ -1,1 +1,1 @@
-leash_test(fleet LABEL fleet leash_run leash_report)
+leash_test(fleet LABEL fleet REAL_TIME "*" leash_run leash_report)

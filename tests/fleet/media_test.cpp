@@ -36,7 +36,7 @@ TEST(Media, AFarSlotWorksWhileItsAnswersTravel) {
     paths = [{between = ["site", "zone"], round_trip_ms = 120}]
     robots = [{place = "site", count = 10, frame_kb = 4}]
     servers = [{place = "zone", count = 2, median_ms = 60, sigma = 0.03, tail_share = 0}])")));
-  EXPECT_EQ(report.broken_promises, 0);
+  expect_kept(report);
   EXPECT_GT(report.metres, 1);
   EXPECT_GT(report.pool_busy, 0.4);
 }

@@ -98,7 +98,7 @@ TEST(Run, AKilledCrowdKeepsWhatItsRobotsHadSynced) {
   run.wait();
   const audit::Report report = or_throw(report::conclude({dir.path()}));
   EXPECT_EQ(report.crashes.size(), 3);
-  EXPECT_EQ(report.verdict.broken[audit::kLogged].count, 0);
+  EXPECT_EQ(report.verdict.broken[audit::kLogged].count, 0) << "BROKEN PROMISE";
   EXPECT_GT(report.metres, 0);
 }
 

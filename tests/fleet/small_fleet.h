@@ -45,9 +45,14 @@ inline std::string fault(const std::string& kind, const std::string& target,
                      target, keys);
 }
 
+// The words in capitals tell tools/witness.py that no stall excuses the failure.
+inline void expect_kept(const audit::Report& report) {
+  EXPECT_EQ(report.broken_promises, 0) << "BROKEN PROMISE\n" << report::to_text({report});
+  EXPECT_TRUE(report.crashes.empty()) << "CRASHED\n" << report::to_text({report});
+}
+
 inline void expect_kept_and_driving_at_end(const audit::Report& report) {
-  EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
-  EXPECT_TRUE(report.crashes.empty()) << report::to_text({report});
+  expect_kept(report);
   EXPECT_GT(report.fresh_share_by_second.at(7), 0);
   EXPECT_GT(report.metres, 1);
 }

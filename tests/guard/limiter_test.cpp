@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "guard/fixtures.h"
+#include "rig/seeded_properties.h"
 
 namespace leash::guard {
 namespace {

@@ -1,1 +1,1 @@
-leash_test(io LABEL threaded leash_net)
+leash_test(io LABEL threaded REAL_TIME "*" leash_net)

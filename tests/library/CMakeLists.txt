@@ -1,1 +1,1 @@
-leash_test(library LABEL threaded DRIVES leash_test_site leash::robot jpeg)
+leash_test(library LABEL threaded DRIVES REAL_TIME "*" leash_test_site leash::robot jpeg)

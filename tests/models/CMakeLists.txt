@@ -1,1 +1,1 @@
-leash_test(models LABEL threaded leash_serving OpenSSL::SSL)
+leash_test(models LABEL threaded REAL_TIME "*" leash_serving OpenSSL::SSL)

@@ -84,7 +84,8 @@ class Controller:
     def check_ramps(self):
         for last, command in zip(self.taken, self.taken[1:]):
             stood = command.arrived > last.valid_until + 0.125
-            assert command.v <= (0 if stood else last.v) + 0.030001, (last, command)
+            assert command.v <= (0 if stood else last.v) + 0.030001, \
+                f"BROKEN PROMISE: {last}, and then {command}"
 
 
 @contextlib.contextmanager
@@ -126,42 +127,25 @@ def odometry_coming(controller, robot):
         encoders.join()
 
 
-@contextlib.contextmanager
-def timer_beside_the_motor_loop():
-    """Gives a function that says whether a bare timer on that loop's core was held up in a span."""
-    core, file = max(os.sched_getaffinity(0)), CONFIG.with_name("stalls")
-    for task in Path("/proc/self/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if (task / "comm").read_text() == "leash-tick\n":
-                os.sched_setaffinity(int(task.name), {core})
-
-    def stalled(start, end):
-        spans = (map(float, line.split()) for line in file.read_text().splitlines())
-        return any(began <= end and ended >= start for began, ended in spans)
-
-    program = Path(__file__).parents[1] / "real/rig/stalls.py"
-    with subprocess.Popen([sys.executable, "-I", program, str(core), file, "0"]) as timer:
-        try:
-            eventually(file.exists)
-            yield stalled
-        finally:
-            timer.kill()
+def needs_calm(start, end):
+    """One stall between these times voids the trial: see tools/witness.py."""
+    with open(os.environ.get("LEASH_WITNESS", os.devnull), "a") as record:
+        print("delicate", 0, start, end, file=record)
 
 
 def held_with_a_descriptor():
     controller = Controller()
-    with (driving(controller, controller.base()) as robot,
-          timer_beside_the_motor_loop() as stalled):
+    with driving(controller, controller.base()) as robot:
         robot.set_task("go")
         for _ in range(3):
             controller.cruises()
             began = leash.now()
+            # After a stall it sends nothing until odometry shows rest, and the wheels brake alone.
+            needs_calm(began, began + 1)
             hold_the_interpreter()
             controller.cruises()
             last = [one for one in controller.taken if one.arrived < began + 1][-1]
-            # After a stall it sends nothing until odometry shows rest, and the wheels brake alone.
-            is_silent = last.valid_until < began + 1 and stalled(last.arrived, last.valid_until)
-            assert last.v == 0 or is_silent, "with no frames, the lease runs out"
+            assert last.v == 0, "with no frames, the lease runs out"
     assert all(one.arrived < one.accept_by + 0.1 for one in controller.offered)
     assert len(controller.taken) > 150
     controller.check_ramps()

@@ -16,7 +16,7 @@ class Python : public testing::Test {
         fmt::format("{} '{}/tests/python/cases.py' {} '{}' >'{}' 2>&1", PYTHON, LEASH_SOURCE_DIR,
                     name, site.write_robot_config(base_timeout_ms).string(), output);
     const int status = std::system(command.c_str());
-    EXPECT_EQ(status, 0) << test::text_of(output);
+    EXPECT_EQ(status, 0) << (test::is_crash(status) ? "CRASHED\n" : "") << test::text_of(output);
   }
   test::Logged logged() { return test::read_log(site.folder() / "log"); }
 

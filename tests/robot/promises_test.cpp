@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "rig/piloted.h"
+#include "rig/seeded_properties.h"
 
 namespace leash::robot {
 namespace {

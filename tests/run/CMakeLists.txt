@@ -1,1 +1,1 @@
-leash_test(run leash_run)
+leash_test(run REAL_TIME "Bay.*:Child.*" leash_run)

@@ -20,6 +20,12 @@ inline std::string text_of(const std::filesystem::path& file) {
   return (std::ostringstream() << std::ifstream(file).rdbuf()).str();
 }
 
+// Of a status from `wait`. A shell reports its command's signal as 128 more.
+inline bool is_crash(int status) {
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
+  return std::ranges::count(std::array{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV}, signal) > 0;
+}
+
 // Killed if it has not ended by the time that it is destroyed.
 class Leash {
  public:
@@ -40,6 +46,7 @@ class Leash {
   std::string finish() {
     int status = 0;
     waitpid(std::exchange(pid_, 0), &status, 0);
+    EXPECT_FALSE(is_crash(status)) << "CRASHED: " << output();
     return fmt::format("{}exit {}", output(), WEXITSTATUS(status));
   }
   [[nodiscard]] std::string output() const { return text_of(folder_ / "output"); }

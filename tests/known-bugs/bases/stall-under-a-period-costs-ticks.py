@@ -17,7 +17,7 @@ serve_as_told(site, seconds=0.05)
 robot = RecordingRobot(site)
 robot.tell("task v=0.9 w=0")
 robot.reaches(900000)
-host, freezes = Stalls(site), []
+host, freezes = Stalls(), []
 run_urgently(50)
 for turn in range(60):
     if turn % 2 == 0:  # Both freezes strike as it speeds up.

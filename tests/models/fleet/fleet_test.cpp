@@ -25,7 +25,7 @@ class Models : public testing::Test {
  protected:
   void run(const std::string& scenario, const std::string& program = LEASH_PROGRAM " run") {
     std::ofstream(dir_.path() / "fleet.toml") << scenario;
-    ASSERT_EQ(shell(program + " fleet.toml --out out"), 0);
+    EXPECT_EQ(shell(program + " fleet.toml --out out"), 0);
     expect_kept_and_driving_at_end(or_throw(report::conclude({dir_.path() / "out"})));
     ASSERT_EQ(shell(LEASH_PROGRAM " export out --csv csv"), 0);
   }

@@ -15,6 +15,7 @@ import pytest
 from rig import BUILD, LEASH, ROOT, isolate, now, wait_for
 from rig.keeper import Firmware
 from rig.orders import Desk
+from rig.basics import HostStalled
 from rig.ros import HOLD, LIMIT, STOP, Node
 from rig.stalls import Stalls
 
@@ -39,7 +40,7 @@ except RuntimeError as refusal:
 
 class Person:
     def __init__(self, site, *command):
-        self.site, self.holds, self.stalls, self.began = site, False, Stalls(site, 0), now()
+        self.site, self.holds, self.stalls, self.began = site, False, Stalls(), now()
         self.keys, terminal = os.openpty()
         self.process = site.spawn(
             "test", *command or [BUILD / "leash-robot", "base-test", "r.toml", "--trials", 1],
@@ -64,7 +65,7 @@ class Person:
     def advice(self):
         status = self.process.wait(200)
         if status == 2 and self.stalls.any(self.began, now()):
-            pytest.skip(f"the host stalled, and then: {self.said().splitlines()[-1]}")
+            raise HostStalled(f"the host stalled, and then: {self.said().splitlines()[-1]}")
         assert status == 0, self.said()
         return tomllib.loads("[limits]" + self.said().partition("[limits]")[2])
 

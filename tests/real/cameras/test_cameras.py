@@ -20,7 +20,8 @@ from PIL import Image
 fault = lambda fresh: fresh
 def camera(captured):
     global jpeg
-    Image.frombytes("RGB", (64, 64), os.urandom(64 * 64 * 3)).save(file := io.BytesIO(), "JPEG")
+    noise = random.randbytes(64 * 64 * 3)
+    Image.frombytes("RGB", (64, 64), noise).save(file := io.BytesIO(), "JPEG")
     jpeg = fault(file.getvalue())
     robot.add_frame(captured, jpeg, [x, y, yaw, v, w, number])
 """
@@ -96,7 +97,8 @@ CLOCKED = """
 import io, itertools
 from PIL import Image, ImageDraw
 def fresh():
-    return Image.frombytes("RGB", (40, 30), os.urandom(3600)).resize((320, 240), Image.BICUBIC)
+    noise = random.randbytes(3600)
+    return Image.frombytes("RGB", (40, 30), noise).resize((320, 240), Image.BICUBIC)
 grab, rows = fresh, [4]
 def camera(captured):
     picture = grab().copy()

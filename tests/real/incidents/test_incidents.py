@@ -14,7 +14,7 @@ import pytest
 from PIL import Image
 
 from rig import LEASH, ROOT, Kserve, now, run, slow, steady, wait_for
-from rig.stalls import Stalls
+from rig.stalls import needs_calm
 
 # Two robots face each other, 3 m apart. A picture's grey and the state both count the frames.
 FACING = """
@@ -229,23 +229,12 @@ def test_the_example_makes_a_table_for_training(site, archive):
     assert list(map(json.loads, (site.folder / "twice/table.jsonl").open())) == rows
 
 
-def spans_the_change(export):
-    """Whether the log confirms all ten steps after some frame of the left turn, and one of them
-    turns right. After a stall there may be no such frame."""
-    turns = {int(row["tick"]): float(row["w"])
-             for row in csv.DictReader((export / "commands.csv").open()) if row["confirmed"] == "1"}
-    steps = ([turns.get(frame["tick"] + later) for later in range(3, 50, 5)]
-             for frame in map(json.loads, (export / "frames.jsonl").open())
-             if frame["instruction"] == "left" and frame["tick"] is not None)
-    return any(None not in each and min(each) < 0 for each in steps)
-
-
 def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site):
     def policy(inputs):
         time.sleep(0.05)
         return {"actions": steady(0.4, turn.get(inputs["prompt"][0].decode(), 0))}
 
-    turn, stalls = {"left": 0.5, "right": -0.5}, Stalls(site, priority=0)
+    turn = {"left": 0.5, "right": -0.5}
     run("gcc", "-shared", "-fPIC", ROOT / "tests/real/rig/stepped_clock.c", "-o", "stepped.so",
         cwd=site.folder)
     (site.folder / "step").write_bytes(bytes(8))
@@ -255,14 +244,13 @@ def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site
     with (site.folder / "step").open("r+b") as step:
         step.write(struct.pack("q", -2 * 10**9))
     robot.do("robot.set_task('right')")
-    changed = now()
+    needs_calm(now() - 1, now() + 1)  # A lost tick leaves no frame with all ten steps confirmed.
     robot.drives(1).exit()
     run(sys.executable, ROOT / "examples/training_table.py", "set", robot.log, "--steps", 10,
         "--leash", LEASH, cwd=site.folder)
     rows = list(map(json.loads, (site.folder / "set/table.jsonl").open()))
     assert {row["task"] for row in rows} == set(turn)
-    assert (any(w < 0 for row in rows if row["task"] == "left" for _, w in row["action"])
-            or stalls.any(changed - 1, changed + 1) and not spans_the_change(site.folder / "set"))
+    assert any(w < 0 for row in rows if row["task"] == "left" for _, w in row["action"])
     for row in rows:  # A new task's first plan may still be slowing the last one's turn.
         turns = [w for (_, w), on_plan in zip(row["action"], row["on_plan"]) if on_plan]
         assert all(w / turn[row["task"]] >= 0 for w in turns[2:]), row

@@ -71,6 +71,7 @@ def test_a_model_equals_its_own_log_and_another_stands_out(site, kind):
     assert all(row["failure"] for row in rows)
 
 
+@pytest.mark.spoils_logs
 def test_a_replay_names_the_damage_that_cost_it_frames(site):
     model = Kserve(fussy(1, False))
     site.server(model.url, slots=2)

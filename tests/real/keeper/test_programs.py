@@ -77,7 +77,7 @@ class Controller:
 
 def trials_that_cost_a_tick(site, controller, trigger, wanted):
     """Only a trial in which the host was seen to stall is left out."""
-    stalls, costs, end = Stalls(site), [], now() + 45
+    stalls, costs, end = Stalls(), [], now() + 45
     while len(costs) < wanted and now() < end:
         need(wait_for(lambda: controller.commands[-1][0] > 0.7, 30), "the robot did not drive")
         began = now()

@@ -74,6 +74,7 @@ def test_a_restore_that_the_robot_cannot_read_is_not_taken_for_a_power_cut(site,
 
 
 @pytest.mark.parametrize("mark_too", [False, True])
+@pytest.mark.spoils_logs
 def test_a_disk_that_loses_synced_blocks_denies_no_drive(site, robot, mark_too):
     """With the mark, its files are those that an earlier power cut would have left."""
     mark, segment = robot.log / "0.leashmark", next(robot.log.glob("*.leashlog"))

@@ -8,7 +8,7 @@ import pytest
 
 from rig import NUMBERED, SMALL, Kserve, Openpi, now, slow, steady, wait_for
 from rig.models import Handler
-from rig.stalls import Stalls
+from rig.stalls import needs_calm
 
 
 def check(site, url, model=SMALL):
@@ -257,10 +257,11 @@ def test_a_gateway_with_no_metadata_is_seldom_asked_for_it(site):
 def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     model = Kserve(slow(0.05, steady(0.5)), version="nav-7")
     site.server(model.url, SMALL + 'version = "mine"')
-    stalls, robot = Stalls(site, priority=0), site.robot().drives()
+    robot = site.robot().drives()
     model.version, ceased = None, now()
     time.sleep(3)
-    assert robot.metres(ceased + (2 if stalls.any(ceased, ceased + 1) else 1)) == 0
+    needs_calm(ceased, ceased + 1)
+    assert robot.metres(ceased + 1) == 0
     model.version = "nav-7"
     assert robot.drives().exit() == 0
     shown = site.leash("log", "show", robot.log).stdout

@@ -82,7 +82,7 @@ def worst_times(robot, start, end):
 @pytest.mark.parametrize("addresses", [IPV4, IPV6], ids=["IPv4", "IPv6"])
 def test_a_silent_interface_lengthens_the_gap_between_plans_by_150_ms_at_most(make_site, addresses):
     vehicle = Vehicle(make_site, addresses)
-    robot, stalls = vehicle.robot(), Stalls(vehicle.site, priority=0)
+    robot, stalls = vehicle.robot(), Stalls()
     for _ in range(3):
         silence("none")
         need(wait_for(lambda: carries_frames("wifi"), 30), "frames do not go by the first")

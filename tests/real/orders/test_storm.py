@@ -12,6 +12,7 @@ import pytest
 
 from rig import now, wait_for
 from rig.orders import Desk, kill, serve
+from rig.verdicts import promise
 
 LIMIT = 0.2
 # A plan that left just before an order drives until its frame is 500 ms old. Then the robot brakes.
@@ -109,10 +110,12 @@ def test_the_record_of_a_storm_keeps_each_promise(make_site, seed):
     site.robots[3].drives(1)
 
     listed = storm.desk.ids()
+    with promise():
+        for word in words:
+            assert word.id in listed or word.lifting < inf or word.confirmed == inf, f"lost: {word}"
+            assert word.id not in listed or word.lifted == inf, f"came back: {word}"
     assert sum(word.confirmed < inf for word in words) >= 2
     for word in words:
-        assert word.id in listed or word.lifting < inf or word.confirmed == inf, f"lost: {word}"
-        assert word.id not in listed or word.lifted == inf, f"came back: {word}"
         ticks = robots[word.robot].ticks(word.confirmed + LAST_PLAN_S, word.lifting)
         assert all(tick[1] <= LIMIT * (word.verb == "limit") for tick in ticks), f"ignored: {word}"
 

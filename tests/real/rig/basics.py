@@ -49,6 +49,12 @@ def run(*command, **how):
     return done.stdout
 
 
+def compile_cpp(source, program, flags, libraries, **how):
+    """Many tests build the same program, so it goes through the cache."""
+    run("ccache", "g++", "-pthread", *flags, "-c", source, "-o", f"{program}.o", **how)
+    run("g++", "-pthread", f"{program}.o", *libraries, "-o", program, **how)
+
+
 def _own_ports():
     """Tests that run side by side each have a part of the range, so that none takes the port of
     another's node while that node is down."""

@@ -21,6 +21,7 @@ import tty
 
 from .basics import ROOT, HostStalled, free_port, need, now, run, wait_for
 from .stalls import Stalls, run_urgently
+from .verdicts import promise
 
 PRIORITY = 20
 # In this time a robot that a slow link has halted is free again, and at its top speed.
@@ -82,7 +83,7 @@ class Firmware:
         else:
             self._plug()
             self.config = '[keeper]\nserial = "tty"\n'
-        self.stalls = Stalls(site)
+        self.stalls = Stalls()
         # By default, the line would wait 5 ms for the test's own threads after each system call.
         sys.setswitchinterval(0.0001)
         threading.Thread(target=self._carry, daemon=True).start()
@@ -193,10 +194,11 @@ class Firmware:
     def last_moved(self, start):
         return max((one.at for one in self.steps(start) if one.v or one.w), default=start)
 
+    @promise()
     def check_envelope(self):
         """At the default limits, to the microsecond."""
         steps = self.steps()
-        assert any(one.v for one in steps)
+        need(any(one.v for one in steps), "the wheels never turned")
         for last, step in zip(steps, steps[1:]):
             seconds = (step.clock - last.clock + 2) / 1e6
             for a, b, rise, fall in (last.v, step.v, 1.5, 4), (last.w, step.w, 3, 6):

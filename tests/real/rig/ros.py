@@ -11,7 +11,7 @@ import threading
 import time
 from pathlib import Path
 
-from .basics import BUILD, ROOT, need, now, run, wait_for
+from .basics import BUILD, ROOT, compile_cpp, need, now, run, wait_for
 from .models import Kserve, slow, steady
 from .network import new_network, own_network
 
@@ -27,9 +27,10 @@ def _node_program(site, fast):
         run("idlc", "-t", "-x", "final", "-n", "false", ROOT / "src/ros/dds/messages.idl",
             cwd=site.folder)
         run("gcc", "-c", "messages.c", cwd=site.folder)
-        dds = ["-DON_FAST_DDS", "-lfastrtps", "-lfastcdr"] if fast else ["messages.o", "-lddsc"]
-        run("g++", "-std=c++17", "-pthread", "-I.", HERE / "ros_node.cpp", *dds, "-o", program,
-            cwd=site.folder)
+        compile_cpp(HERE / "ros_node.cpp", program,
+                    ["-std=c++17", "-I.", *["-DON_FAST_DDS"] * fast],
+                    ["-lfastrtps", "-lfastcdr"] if fast else ["messages.o", "-lddsc"],
+                    cwd=site.folder)
     return program
 
 

@@ -10,10 +10,11 @@ import tempfile
 from pathlib import Path
 
 from .archive import Archive
-from .basics import BUILD, LEASH, ROOT, free_port, get, need, run, wait_for
+from .basics import BUILD, LEASH, ROOT, compile_cpp, free_port, get, need, run, wait_for
 from .models import SMALL
 from .network import Proxy
 from .robot import Robot
+from .seeds import seeded
 
 LIBRARY = BUILD / "src/library/libleash.so"
 REAL = "require_real_time = false\n"
@@ -43,12 +44,15 @@ class Site:
                        f"relays = {json.dumps(self.dialled)}\n{relay_keys}\n")
             self.start_relay(i)
 
-    def close(self, keep=False):
+    def end(self):
         for process in self.started:
             if process.poll() is None:  # Once it has been waited for, its id may be another's.
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
+
+    def close(self, keep=False):
+        self.end()
         if keep or os.environ.get("KEEP"):
             print(f"the site's files are in {self.folder}", file=sys.stderr)
         else:
@@ -74,7 +78,7 @@ class Site:
         with open(self.folder / f"{name}.said", "a") as said:
             process = subprocess.Popen(
                 list(map(str, [*self.prefix, *command])), cwd=self.folder, start_new_session=True,
-                env=os.environ | {"PYTHONPATH": str(BUILD / "python")} | (env or {}),
+                env=os.environ | seeded(BUILD / "python") | (env or {}),
                 **{"stdin": subprocess.DEVNULL, "stdout": said, "stderr": said} | how)
         process.name = name
         self.started.append(process)
@@ -86,8 +90,8 @@ class Site:
     def compile(self, source):
         """Builds a C++ program on the robot library."""
         library, program = LIBRARY.parent, self.folder / Path(source).stem
-        run("g++", "-std=c++20", "-O1", "-pthread", "-rdynamic", "-I", ROOT / "include", "-I", ROOT,
-            source, "-o", program, "-L", library, "-lleash", f"-Wl,-rpath,{library}")
+        compile_cpp(source, program, ["-std=c++20", "-O1", "-I", ROOT / "include", "-I", ROOT],
+                    ["-rdynamic", "-L", library, "-lleash", f"-Wl,-rpath,{library}"])
         return program
 
     def start_relay(self, i=0):

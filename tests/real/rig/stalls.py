@@ -1,18 +1,15 @@
-"""Bare timers, which show when the host held up this test's cores.
-
-As a program, this is one of them: stalls.py CORE FILE PRIORITY
-"""
+"""What the trial's witness, tools/witness.py, has seen of the host."""
+import atexit
 import contextlib
+import functools
+import importlib.util
 import os
-import sys
-import time
+from pathlib import Path
 
-# A shorter stall costs no tick.
-LEAST_S = 0.008
-
-
-def now():
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+_spec = importlib.util.spec_from_file_location(
+    "witness", Path(__file__).resolve().parents[3] / "tools/witness.py")
+witness = importlib.util.module_from_spec(_spec)
+_spec.loader.exec_module(witness)
 
 
 def run_urgently(priority, thread=0):
@@ -21,37 +18,33 @@ def run_urgently(priority, thread=0):
         os.sched_setscheduler(thread, os.SCHED_FIFO, os.sched_param(priority))
 
 
-class Stalls:
-    def __init__(self, site, priority=41):
-        """At a real-time priority of 0 the timers wait with ordinary programs, so a busy host
-        counts too."""
-        self.file = site.write("stalls", "")
-        for core in os.sched_getaffinity(0):
-            site.spawn("timer", sys.executable, "-I", __file__, core, self.file, priority)
+@functools.cache
+def own_record():
+    """A script that runs under no witness starts its timers here."""
+    if path := os.environ.get("LEASH_WITNESS"):
+        return witness.Record(path)
+    timers = contextlib.ExitStack()
+    atexit.register(timers.close)
+    return timers.enter_context(witness.watching())
 
-    def _spans(self, start, end):
-        spans = (map(float, line.split()) for line in self.file.read_text().splitlines())
-        return sorted((began, ended) for began, ended in spans if began <= end and ended >= start)
+
+def needs_calm(start, end):
+    """One stall between these times voids the trial. Call it whatever came of them."""
+    own_record().add("delicate", 0, start, end)
+
+
+class Stalls:
+    """For a test that leaves out only those of its own samples that met a stall."""
+
+    def __init__(self):
+        self.record = own_record()
 
     def any(self, start, end):
-        return bool(self._spans(start, end))
+        return any(began <= end and ended >= start for began, ended, _ in self.record.spans("late"))
 
     def longest_calm(self, start, end):
         """The most seconds on end in which no core was held up."""
         longest = 0
-        for began, ended in [*self._spans(start, end), (end, end)]:
-            longest, start = max(longest, began - start), max(start, ended)
+        for began, ended, _ in [*self.record.spans("late"), (end, end, 0)]:
+            longest, start = max(longest, min(began, end) - start), max(start, ended)
         return longest
-
-
-if __name__ == "__main__":
-    os.sched_setaffinity(0, {int(sys.argv[1])})
-    if priority := int(sys.argv[3]):
-        run_urgently(priority)
-    with open(sys.argv[2], "a", buffering=1) as file:
-        last = now()
-        while True:
-            time.sleep(0.001)
-            before, last = last, now()
-            if last - before > LEAST_S:
-                print(before, last, file=file)

@@ -37,7 +37,7 @@ def test_a_localiser_that_is_lost_puts_its_robot_in_every_area(site):
                 and stalls.any(last - 0.5, last + 0.5))
 
     robot, desk = RosRobot(site, on_map=True), Desk(site)
-    stalls = Stalls(site, priority=0)
+    stalls = Stalls()
     robot.stop_node(), robot.instruct()
     desk.give("hold", "--area=500,500,510,510")
     for sign in "null_turn", "pose_variance":

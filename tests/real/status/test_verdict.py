@@ -38,9 +38,9 @@ def causes(said):
 
 @pytest.mark.parametrize("late_share", [0.5, 1])
 def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_share):
-    """The 5 s are extended only if a bare timer saw the host hold programs up. `LateAnswers` in
-    tests/ops/cluster has that bound in virtual time."""
-    stalls = Stalls(site, priority=0)
+    """The 5 s are extended only if the witness saw a stall. `LateAnswers` in tests/ops/cluster has
+    that bound in virtual time."""
+    stalls = Stalls()
     model, draw = Kserve(slow(0.3, steady(1))), random.Random(1)
     site.server(model.url, slots=12)
     robots = site.robot(), site.robot()

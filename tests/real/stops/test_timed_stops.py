@@ -73,7 +73,7 @@ def stops_of(site, robot):
 
 def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared(site):
     robot = start(site, rate=1 / 0.53)
-    stalls, began = Stalls(site, priority=0), now()
+    stalls, began = Stalls(), now()
     for stop in range(5):  # A stall may leave a gap in its odometry, and such a stop is not timed.
         if not halted(robot) and (stop < 2 or stalls.any(began, now())):
             stop_from_top_speed(robot)

@@ -2,6 +2,7 @@
 import pytest
 
 from rig import wait_for
+from rig.basics import HostStalled
 from rig.recording import RecordingRobot, now_us, serve_as_told, too_soon
 
 LIMITS = dict(base_timeout_ms=100, max_speed=0.72, max_turn_rate=1, expire_after_ms=1500)
@@ -40,6 +41,6 @@ def test_no_zero_jerks_wheels_that_got_the_lost_command(site):
     assert wait_for(lambda: 0 in [c.v for c in after_the_gap(robot, began, 150000)], 10)
     got = after_the_gap(robot, began, 150000)
     if robot.stalled(began - 40000, got[0].t) > 12000:
-        pytest.skip("the host stalled, so the zero may have been due before the driver woke")
+        raise HostStalled("the host stalled, so the zero may have been due before the driver woke")
     assert got[0].v > 0
     assert max(map(too_soon, got, got[1:])) <= 1000

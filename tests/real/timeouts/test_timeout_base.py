@@ -8,6 +8,7 @@ import time
 import pytest
 
 from rig import need, now, wait_for
+from rig.basics import HostStalled
 from rig.recording import (AFTER_WRITE, BEFORE_WRITE, FALLING, LOSS, RecordingRobot, now_us,
                            serve_as_told, too_soon)
 
@@ -39,7 +40,7 @@ def trials(wanted, trial, seconds=45):
     while len(results) < wanted and time.monotonic() < end:
         results += [result] if (result := trial()) is not None else []
     if len(results) < wanted // 4:
-        pytest.skip("the host stalled in nearly every trial")
+        raise HostStalled("the host stalled in nearly every trial")
     return results
 
 

@@ -254,7 +254,7 @@ def test_nor_does_a_child_that_was_forked_during_the_dial_hide_a_death(site):
 
 
 def test_no_corner_passes_an_edges_speed_and_the_log_still_explains_each_tick(site):
-    stalls, began = Stalls(site, priority=0), now()
+    stalls, began = Stalls(), now()
     site.server(Kserve(slow(0.03, steady(0.3, 1.2))).url, slots=2)
     manager = FleetManager(site)
     robot = site.robot(task="", rest=manager.table())

@@ -1,0 +1,31 @@
+"""What fails a trial however the host behaved: a crash, or a broken promise."""
+import contextlib
+import json
+import signal
+from pathlib import Path
+
+CRASHES = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
+
+
+@contextlib.contextmanager
+def promise():
+    """For assertions that no stall can excuse. It also serves as a decorator."""
+    try:
+        yield
+    except AssertionError as failure:
+        raise AssertionError(f"BROKEN PROMISE: {failure}") from failure
+
+
+def faults_that_bind(site, test):
+    """Of a site that has ended."""
+    for process in site.started:
+        if -process.returncode in CRASHES:
+            yield (f"CRASHED: {process.name}, by {signal.Signals(-process.returncode).name}: "
+                   f"{site.said(process.name)[-600:]}")
+    if not test.get_closest_marker("spoils_logs"):
+        for log in filter(Path.is_dir, site.folder.glob("*.log")):
+            audit = site.leash("audit", "--json", log)
+            report = json.loads(audit.stdout) if audit.returncode == 1 else None
+            # A log alone cannot tell whose fault a missed tick is.
+            if report and report["broken_promises"] > report["missed_ticks"]:
+                yield f"BROKEN PROMISE in {log}: {report['findings']}"
