@@ -238,5 +238,11 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [What a fault cost](fault-costs.md) | current from "The estimate is deleted"; the rest is history |
 | [Why each stated limit stays](stated-limits.md) | current |
 
+## Testing
+
+| note | status |
+| --- | --- |
+| [A witness decides which trials in real time count](host-witness.md) | current |
+
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
 `Area: guard. Status: current.`
