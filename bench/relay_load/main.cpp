@@ -27,6 +27,8 @@ struct Options {
   int expire_after_ms = 500;
   bool single_packets = false;
   bool in_step = false;
+  bool hub = false;
+  FloodOptions flood;
   ModelOptions model;
   int busy_loops = 0;
   std::size_t threads = 8;
@@ -37,6 +39,7 @@ struct Options {
 
 struct Cluster {
   io::Keyring keyring = io::new_keyring();
+  io::Keyring estate = io::new_keyring();
   std::vector<std::string> addresses;
   std::vector<lab::Child> relays;
   std::vector<cpu_set_t> cpus;  // Each relay's.
@@ -64,11 +67,14 @@ Cluster start_relays(const Options& options, const fs::path& folder) {
     const int fd = io::bind_udp(io::parse_address("127.0.0.1:0").value()).value();
     cluster.addresses.push_back(to_string(io::bound_address(fd)));
     close(fd);
+    cluster.estate.hubs = {cluster.addresses.front()};
+    or_throw(io::write_keyring(folder / "estate.toml", cluster.estate));
     const std::string config = folder / fmt::format("relay-{}.toml", i);
     std::ofstream(config) << fmt::format(
         "name = 'relay-{0}'\naddress = '{1}'\nlisten = '{1}'\nrelays = '{2}'\n"
-        "http = '127.0.0.1:0'\nkeyring = 'keyring.toml'\nuplink = '{3}'\n",
-        i, cluster.addresses.back(), cluster.addresses.front(), options.uplink);
+        "http = '127.0.0.1:0'\nkeyring = 'keyring.toml'\nuplink = '{3}'\n{4}",
+        i, cluster.addresses.back(), cluster.addresses.front(), options.uplink,
+        options.hub ? "estate = 'estate.toml'\n" : "");
     const cpu_set_t cpu = cluster.cpus.emplace_back(reserve_cpu());
     cluster.relays.push_back(lab::Child::start("relay", "relay", [&]() -> Result<> {
                                sched_setaffinity(0, sizeof cpu, &cpu);
@@ -94,7 +100,7 @@ std::vector<std::jthread> start_busy_loops(const Options& options, const Cluster
   return loops;
 }
 
-// Runs every `threads`th node, from `first`, and measures from `start` on.
+// Runs every `threads`th node, from `first`, and measures from `start` on. One more runs the flood.
 Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::size_t first,
             Instant start) {
   io::Loop loop;
@@ -109,17 +115,26 @@ Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::s
               options.in_step,
               options.model};
   const auto key = [&](wire::Role role, std::size_t index) {
+    if (options.hub && role == wire::Role::kRobot) {
+      const std::string site = fmt::format("c{}", index / 4);
+      return io::derive_key(cluster.estate.secrets.back(),
+                            {.name = fmt::format("{}/{}", site, index % 4), .site = site});
+    }
     return io::derive_key(cluster.keyring.secrets.back(),
                           {fmt::format("{}s:{}", io::to_string(role), index), role});
   };
   std::vector<std::unique_ptr<wire::Node>> nodes;
+  if (first == options.threads) {
+    nodes.push_back(make_flood(stage, options.flood, key(wire::Role::kRobot, 1'000'000)));
+    first = SIZE_MAX;
+  }
   for (std::size_t i = first; i < options.servers * options.relays; i += options.threads) {
     nodes.push_back(make_server(stage, key(wire::Role::kServer, i)));
   }
   for (std::size_t i = first; i < options.robots * options.relays; i += options.threads) {
     nodes.push_back(make_robot(stage, key(wire::Role::kRobot, i), i));
   }
-  io::Timer begin(loop, [&] { tally = {}; });
+  io::Timer begin(loop, [&] { tally = {.link_times = std::move(tally.link_times)}; });
   io::Timer end(loop, [&] { loop.stop(); });
   begin.set(start);
   end.set(start + options.duration_s * 1s);
@@ -173,8 +188,8 @@ void run(const Options& options) {
   const Instant start = clock.now() + options.warmup_s * 1s;
   Trips trips(options.robots * options.relays);
   std::vector<std::future<Tally>> threads;
-  threads.reserve(options.threads);
-  for (std::size_t i = 0; i < options.threads; ++i) {
+  threads.reserve(options.threads + 1);
+  for (std::size_t i = 0; i < options.threads + (options.flood.kind == "none" ? 0 : 1); ++i) {
     threads.push_back(std::async(std::launch::async,
                                  [&, i] { return drive(options, cluster, trips, i, start); }));
   }
@@ -210,6 +225,11 @@ void run(const Options& options) {
              100 * sum(&Tally::fresh_ticks) / sum(&Tally::ticks));
   fmt::print("on a plan: {:.0f} robots for each relay\n",
              static_cast<double>(options.robots) * sum(&Tally::fresh_ticks) / sum(&Tally::ticks));
+  std::vector<Duration> links;
+  for (const Tally& tally : tallies)
+    links.insert(links.end(), tally.link_times.begin(), tally.link_times.end());
+  fmt::print("linked: {} robots, the last after {} ms\n", links.size(),
+             std::ranges::max(links) / 1ms);
   print_times("frame to server", tallies, &Tally::frame_times, relay_seconds);
   print_times("answer to robot", tallies, &Tally::answer_times, relay_seconds);
   print_times("both", tallies, &Tally::plan_times, relay_seconds);
@@ -235,6 +255,14 @@ int main(int argc, char** argv) try {
   app.add_flag("--single-packets", options.single_packets,
                "Frames come packet by packet, as if no network card joined them");
   app.add_flag("--in-step", options.in_step, "All cameras fire at the same instant");
+  app.add_flag("--hub", options.hub, "The relays are hubs, and each four robots a customer");
+  app.add_option("--flood", options.flood.kind,
+                 "Of the first relay: first hellos, handshakes under a wrong key, or all that a "
+                 "valid key may send")
+      ->check(CLI::IsMember({"none", "hellos", "handshakes", "key"}));
+  app.add_option("--flood-hosts", options.flood.hosts, "Addresses of loopback")
+      ->check(CLI::Range(1, 10'000));
+  app.add_option("--flood-packets", options.flood.packets_each_s, "Hellos a second");
   app.add_option("--median-ms", options.model.median_ms, "Of a call with one frame")
       ->check(CLI::Range(1, 450));
   app.add_option("--batch", options.model.batch, "The most frames in a call")

@@ -19,6 +19,7 @@ struct Tally {
   std::vector<Duration> plan_times;  // A frame's time and its plan's, added.
   std::vector<Duration> answer_times;
   std::vector<Duration> echo_times;
+  std::vector<Duration> link_times;  // From a robot's start until its first echo.
   std::uint64_t frames_sent = 0;
   std::uint64_t radio_bytes = 0;
   std::uint64_t ticks = 0;

@@ -17,6 +17,12 @@ struct ModelOptions {
   int slots = 1;
 };
 
+struct FloodOptions {
+  std::string kind = "none";
+  std::size_t hosts = 1;
+  std::size_t packets_each_s = 50'000;
+};
+
 // What the nodes of one thread share.
 struct Stage {
   io::Loop& loop;
@@ -32,5 +38,7 @@ struct Stage {
 
 std::unique_ptr<wire::Node> make_robot(Stage& stage, const io::NodeKey& key, std::size_t index);
 std::unique_ptr<wire::Node> make_server(Stage& stage, const io::NodeKey& key);
+std::unique_ptr<wire::Node> make_flood(Stage& stage, const FloodOptions& options,
+                                       const io::NodeKey& key);
 
 }  // namespace leash::bench

@@ -108,6 +108,7 @@ class LoadRobot final : public wire::Node, private robot::PilotPorts {
       stage_.tally.answer_times.push_back(back);
       stage_.tally.plan_times.push_back(trip.outbound.load() + back);
     } else if (message.has_echo() && message.echo().heartbeat_sent_us() > echoed_us_) {
+      if (echoed_us_ == 0) stage_.tally.link_times.push_back(stage_.loop.clock().now() - started_);
       echoed_us_ = message.echo().heartbeat_sent_us();
       const io::Clock& clock = stage_.loop.clock();
       const WallTime sent = clock.wall() - (clock.now() - wire::to_instant(echoed_us_));
@@ -125,6 +126,7 @@ class LoadRobot final : public wire::Node, private robot::PilotPorts {
   Stage& stage_;
   Random random_;
   Instant now_;
+  Instant started_ = now_;
   Instant next_frame_;
   Instant next_trip_;
   robot::PilotSettings settings_;

@@ -62,7 +62,8 @@ ServiceConfig read_service_config(config::Table root) {
     config.region = region.value_or(config.region);
   } else {
     config.keyring = host::read_keyring(root);
-    config.relays = host::read_relays(root);
+    config.relays = config.keyring.hubs;
+    if (config.relays.empty() || root.has("relays")) config.relays = host::read_relays(root);
   }
   const double gb = static_cast<double>(config.bytes_per_robot_day) / 1e9;
   config.bytes_per_robot_day =
@@ -134,8 +135,11 @@ class Service::Sessions {
   void welcome(Handle session) {
     const std::string& name = session->claim.identity.name;
     // A site's keyring can make a key of any name, so each site has a folder of its own.
-    const std::string site = config_.region.empty() ? "" : keyring_for(session->claim).site.name;
-    session->folder = config_.folder / site / folder_name(name);
+    const std::string& customer = session->claim.identity.site;
+    const std::string site =
+        config_.region.empty() ? customer : keyring_for(session->claim).site.name;
+    session->folder = config_.folder / site /
+                      folder_name(name.substr(customer.empty() ? 0 : customer.size() + 1));
     for (Connection& earlier : sessions_) {
       if (earlier.proven && earlier.folder == session->folder) earlier.close();
     }

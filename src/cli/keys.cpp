@@ -82,8 +82,30 @@ void add_keys(CLI::App& app) {
   command->add_option("--max-slots", arguments->max_slots, "It borrows no more than these")
       ->transform(slots);
 
-  command = add("revoke", "Refuse the keys issued so far to these nodes", " picker-7",
-                on_keyrings(keys::revoke));
+  add("estate",
+      "Make the keyring of an estate, or change its hubs. With no --hub, tell the hubs what it "
+      "revokes",
+      " --hub hub-a.example:7300 --hub hub-b.example:7300",
+      [arguments] {
+        return keys::lock(arguments->keyring).and_then([&] {
+          return keys::set_estate(*arguments);
+        });
+      })
+      ->add_option("--hub", arguments->relays,
+                   "HOST:PORT where robots reach a hub; give two of each zone")
+      ->allow_extra_args(false);
+  command =
+      add("customer", "Add a site to an estate, with keys and configs for its robots and operator",
+          " c1042 tray-1 tray-2 --out customers", on_keyring(keys::add_customer));
+  command->add_option("SITE", arguments->customer, "It travels in the clear, so choose a number")
+      ->required();
+  command->add_option("ROBOT", arguments->names, "The robots' names")->required();
+  command->add_option("--out", arguments->out, "Where to make the folder SITE");
+  command->add_option("--config", arguments->config,
+                      "A robot's config with no `key` or `relays`, to copy");
+
+  command = add("revoke", "Refuse the keys issued so far to these nodes, or to a customer's SITE/",
+                " picker-7", on_keyrings(keys::revoke));
   command->add_option("NAME", arguments->names, "The nodes' names")->required();
   command->add_flag("--keep-newest", arguments->keep_newest, "Refuse only their older keys");
 

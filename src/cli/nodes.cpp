@@ -38,13 +38,24 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
   warn_of_cut_buffer(*socket);
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
-                        config.orders_file);
+                        config.orders_file, config.estate);
+  const auto reload_keyring =
+      host::keyring_reloader(loop, config.keyring_file, config.keyring,
+                             [&](io::Keyring keyring) { relay.set_keyring(std::move(keyring)); });
+  const auto reload_estate =
+      host::keyring_reloader(loop, config.estate_file, config.estate,
+                             [&](io::Keyring estate) { relay.set_estate(std::move(estate)); });
+  if (config.estate.is_estate()) relay.keep_withdrawals_beside(config.estate_file, host::warn);
   const ops::Port http = TRY(open_http(config.options.http));
   const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
   host::Signals signals(
       loop, [&] { relay.drain(); },
-      host::keyring_reloader(loop, config.keyring_file, config.keyring,
-                             [&](io::Keyring keyring) { relay.set_keyring(std::move(keyring)); }));
+      [&] {
+        // A bad file must not stand in the way of the other's revocations.
+        const Result<> estate = config.estate.is_estate() ? reload_estate() : Result<>();
+        const Result<> own = reload_keyring();
+        return own ? estate : own;
+      });
   // What counts is the file, since the next start reads that.
   signals.watch(config.keyring_file, [&] {
     const auto keyring = config::Document::load(config.keyring_file).and_then(io::parse_keyring);
@@ -75,6 +86,11 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
       io::count_nodes(config.keyring), io::digest(config.keyring));
   if (!config.keyring.site.name.empty()) fmt::print("  its site is {}\n", config.keyring.site.name);
+  if (config.estate.is_estate()) {
+    TRY(check_keyring_against_service("/var/lib/leash-relay", config.estate_file, config.estate));
+    fmt::print("  it is a hub, and joins [{}] under the estate's secret {:08x}\n",
+               fmt::join(options.hubs, ", "), io::secret_id(config.estate.secrets.back()));
+  }
   fmt::print("  keeps operators' orders in {}\n", config.orders_file.string());
   return Exit::kWell;
 }

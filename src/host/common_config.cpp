@@ -28,6 +28,7 @@ Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& fi
 
 Result<> check_notes(const std::filesystem::path& key_file, const wire::Identity& key) {
   TRY(io::check_not_superseded(key_file, key, 0));
+  if (!key.site.empty()) TRY(io::SpareNoter::check_writable(key_file));
   if (key.role != wire::Role::kRobot) TRY(io::WithdrawalNote::check_writable(key_file));
   return io::KeyNoter::check_writable(key_file, key);
 }
@@ -68,11 +69,11 @@ std::vector<std::string> read_relays(config::Table root) {
   return relays;
 }
 
-io::Keyring read_keyring(config::Table root) {
-  root.require("keyring", R"("keyring.toml")");
-  if (!root.has("keyring")) return {};
-  const Result<io::Keyring> keyring = io::read_keyring_to_start(root.path("keyring"));
-  if (!keyring) root.refuse("keyring", keyring.error().message);
+io::Keyring read_keyring(config::Table root, std::string_view key) {
+  root.require(key, R"("keyring.toml")");
+  if (!root.has(key)) return {};
+  const Result<io::Keyring> keyring = io::read_keyring_to_start(root.path(key));
+  if (!keyring) root.refuse(key, keyring.error().message);
   return keyring.value_or(io::Keyring{});
 }
 
@@ -112,7 +113,7 @@ Result<io::NodeKey> reread_key(const Membership& membership, std::uint32_t prove
                 membership.key_file.string(), key->claim.identity.name, running.name);
   }
   if (!key) return key;
-  if (key->claim.identity.role != running.role ||
+  if (key->claim.identity.role != running.role || key->claim.identity.site != running.site ||
       key->passes.empty() != membership.key.passes.empty()) {
     return fail("{} is now another kind of key; restart this node to change to it",
                 membership.key_file.string());

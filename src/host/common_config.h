@@ -44,8 +44,8 @@ Result<> check_folder(const std::filesystem::path& folder, bool is_pretend);
 // The key `relays`, which must name at least one.
 std::vector<std::string> read_relays(config::Table root);
 
-// From the file that `keyring` names.
-io::Keyring read_keyring(config::Table root);
+// From the file that the key names.
+io::Keyring read_keyring(config::Table root, std::string_view key = "keyring");
 // Each call reads the file again. Unless that is an older copy or another cluster's, `use` then
 // gets it on the loop.
 std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path file,

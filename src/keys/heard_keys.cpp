@@ -11,7 +11,7 @@
 namespace leash::io {
 
 void HeardKeys::note(Instant now, const Claim& claim) {
-  if (claim.identity.role == wire::Role::kRelay) return;
+  if (claim.identity.role == wire::Role::kRelay || !claim.identity.site.empty()) return;
   if (by_name_.size() == kMaxNames && !by_name_.contains(claim.identity.name)) {
     overflowed_ = true;
     return;

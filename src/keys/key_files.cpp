@@ -10,7 +10,9 @@
 #include "base/quotes.h"
 #include "base/try.h"
 #include "io/replace_file.h"
+#include "keys/estate.h"
 #include "keys/keep_trying.h"
+#include "keys/key_note.h"
 #include "keys/keyring_notes.h"
 
 namespace leash::io {
@@ -131,6 +133,13 @@ Result<NodeKey> parse_key(config::Document document) {
       table.refuse("name", "this site is listed twice; issue the key again");
     }
   }
+  for (const config::Table table : root.tables("spares"))
+    key.spares.push_back({read_secret_id(table), read_secret(table)});
+  if (root.boolean("estate", false)) {
+    key.claim.identity.site = site_in(key.claim.identity.name);
+    const Result<> sound = check_of_estate(key.claim.identity);
+    if (!sound) root.refuse("estate", sound.error().message);
+  }
   key.only_these_sites = root.boolean("only_these_sites", false);
   const config::Table first = tables.empty() ? root : tables.front();
   key.claim.secret_id = read_secret_id(first);
@@ -170,11 +179,30 @@ Result<Keyring> parse_keyring(config::Document document) {
       table.refuse("name", "this node is listed twice; keep the entry with the higher numbers");
     }
   }
+  keyring.hubs = root.texts("hubs");
   if (root.has("site")) keyring.site = read_site(root.table("site"));
   return document.finish().map([&] { return std::move(keyring); });
 }
 
-Result<NodeKey> read_key(const fs::path& path) { return load_private(path).and_then(parse_key); }
+Result<NodeKey> read_key(const fs::path& path) {
+  NodeKey key = TRY(load_private(path).and_then(parse_key));
+  if (!key.spares.empty()) key.advance_to(TRY(SpareNoter::read(path)));
+  return key;
+}
+
+Result<Secret> read_root(const fs::path& path) {
+  config::Document document = TRY(load_private(path));
+  const Secret root = read_secret(document.root());
+  return document.finish().map([&] { return root; });
+}
+
+Result<> write_root(const fs::path& path, const Secret& root) {
+  return replace_file(path,
+                      fmt::format("# The root of a Leash estate's secrets. Back it up, and copy it "
+                                  "to no hub.\nkey = {}\n",
+                                  to_toml(root)),
+                      Readers::kAsBefore);
+}
 
 Result<Keyring> read_keyring_to_start(const fs::path& path) {
   const KeyringNotes notes = TRY(KeyringNotes::read(path));
@@ -188,7 +216,8 @@ Result<Keyring> read_keyring_to_start(const fs::path& path) {
 Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyring& in_use) {
   const KeyringNotes notes = TRY(KeyringNotes::read(path));
   Keyring keyring = TRY(load_private(path).and_then(parse_keyring));
-  if (!in_use.secrets.empty() && !same_cluster(keyring, in_use)) {
+  if (!in_use.secrets.empty() &&
+      (!same_cluster(keyring, in_use) || keyring.is_estate() != in_use.is_estate())) {
     return fail(
         "{} has nothing in common with the keyring in use, so it would lock out every node. "
         "Install this cluster's keyring. To move to another on purpose, restart",
@@ -225,6 +254,13 @@ Result<> write_key(const fs::path& path, const NodeKey& key, std::string_view si
   std::string text =
       fmt::format("# One Leash node's key{}{}. Change it only with `leash keys`.\n{}\n",
                   site.empty() ? "" : ", for the site ", site, to_toml(key.claim.identity, "\n"));
+  // Before the key, so that a copy that was cut short is refused.
+  if (!key.claim.identity.site.empty()) {
+    text += "estate = true\nspares = [\n";
+    for (const auto& [id, spare] : key.spares)
+      text += fmt::format("  {{secret_id = \"{:08x}\", key = {}}},\n", id, to_toml(spare));
+    text += "]\n";
+  }
   if (key.passes.empty()) {
     text +=
         fmt::format("secret_id = \"{:08x}\"\nkey = {}\n", key.claim.secret_id, to_toml(key.key));
@@ -245,6 +281,7 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   std::string text =
       "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n";
   if (!keyring.site.name.empty()) text += fmt::format("site = {{{}}}\n", to_toml(keyring.site));
+  if (keyring.is_estate()) text += fmt::format("hubs = [{}]\n", each_in_quotes(keyring.hubs));
   text += "nodes = [\n";
   std::map<std::string, Keyring::Node> entries = keyring.nodes;
   for (const std::string& site : keyring.region) {

@@ -39,6 +39,10 @@ class KeyringRereader {
   std::jthread retry_;  // Last, so that it ends first.
 };
 
+// An estate's. See estate.h.
+Result<Secret> read_root(const std::filesystem::path& path);
+Result<> write_root(const std::filesystem::path& path, const Secret& root);
+
 // From a document that has been loaded.
 Result<NodeKey> parse_key(config::Document document);
 Result<Keyring> parse_keyring(config::Document document);

@@ -34,7 +34,25 @@ struct TakenKey {
   bool operator==(const TakenKey&) const = default;
 };
 
+struct TakenSpare {
+  std::uint32_t secret_id = 0;
+
+  static Result<TakenSpare> load(const std::filesystem::path& file) {
+    config::Document document = TRY(config::Document::load(file));
+    document.root().require("secret_id", "1");
+    const TakenSpare noted{
+        static_cast<std::uint32_t>(document.root().integer("secret_id", 0, {0, UINT32_MAX}))};
+    return document.finish().map([&] { return noted; });
+  }
+  [[nodiscard]] std::string text() const { return fmt::format("secret_id = {:#x}\n", secret_id); }
+  // A key only ever goes on to a later spare.
+  static TakenSpare raised_to(const TakenSpare& given) { return given; }
+  bool operator==(const TakenSpare&) const = default;
+};
+
 namespace {
+
+constexpr std::string_view kSpareSuffix = ".spare";
 
 HighWaterMark<TakenKey> note_on(const std::filesystem::path& key_file,
                                 const std::filesystem::path& folder = state_folder()) {
@@ -71,5 +89,19 @@ KeyNoter::KeyNoter(const std::filesystem::path& key_file, Warn warn)
 void KeyNoter::operator()(const wire::Identity& key) {
   if (key.generation > 1) writer_->raise({key.name, key.generation});
 }
+
+Result<std::uint32_t> SpareNoter::read(const std::filesystem::path& key_file) {
+  return TRY(HighWaterMark<TakenSpare>(notes_on(key_file, kSpareSuffix)).read()).secret_id;
+}
+
+Result<> SpareNoter::check_writable(const std::filesystem::path& key_file) {
+  return check_notes_writable(notes_on(key_file, kSpareSuffix));
+}
+
+SpareNoter::SpareNoter(const std::filesystem::path& key_file, Warn warn)
+    : writer_(std::make_shared<NoteWriter<TakenSpare>>(notes_on(key_file, kSpareSuffix),
+                                                       std::move(warn))) {}
+
+void SpareNoter::operator()(const NodeKey& key) const { writer_->raise({key.claim.secret_id}); }
 
 }  // namespace leash::io

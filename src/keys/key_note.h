@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "io/warnings.h"
+#include "keys/keys.h"
 #include "keys/note_writer.h"
 #include "wire/network.h"
 
@@ -34,6 +35,23 @@ class KeyNoter {
 
  private:
   std::shared_ptr<NoteWriter<TakenKey>> writer_;
+};
+
+struct TakenSpare;
+
+// Likewise, KEY.spare names the newest of an estate's secrets that a hub has proved to have.
+class SpareNoter {
+ public:
+  // 0 if there is no note.
+  static Result<std::uint32_t> read(const std::filesystem::path& key_file);
+  static Result<> check_writable(const std::filesystem::path& key_file);
+
+  SpareNoter(const std::filesystem::path& key_file, Warn warn);
+
+  void operator()(const NodeKey& key) const;
+
+ private:
+  std::shared_ptr<NoteWriter<TakenSpare>> writer_;
 };
 
 }  // namespace leash::io

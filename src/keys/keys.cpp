@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/try.h"
+#include "keys/estate.h"
 
 namespace leash::io {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::array<std::string_view, 5> kRoleNames{"robot", "relay", "server", "operator",
                                                      "pool"};
 constexpr std::string_view kRetiredSecretPrefix = "retired-secret:";
+constexpr std::string_view kOfEstate = "estate ";
 constexpr std::string_view kLeftOutPrefix = "left-out:";
 // Keys that are issued in quick succession, or on another machine, may be ahead of the date.
 constexpr std::uint64_t kGenerationsAhead = 60;
@@ -37,8 +39,17 @@ wire::Identity Claim::node() const {
           identity.name};
 }
 
+bool NodeKey::advance_to(std::uint32_t secret_id) {
+  const auto spare = std::ranges::find(spares, secret_id, &Spare::secret_id);
+  if (spare == spares.end()) return false;
+  claim.secret_id = secret_id;
+  key = spare->key;
+  spares.erase(spares.begin(), spare + 1);
+  return true;
+}
+
 NodeKey NodeKey::at(std::string_view site) const {
-  if (site.empty()) return {claim, key};
+  if (site.empty()) return {.claim = claim, .key = key, .spares = spares};
   const Pass* pass = find_pass(*this, site);
   return {{claim.identity, secret_id_at(site), claim.replica},
           pass != nullptr ? pass->key : random_secret()};
@@ -101,7 +112,8 @@ Result<> check_identity(const wire::Identity& identity) {
     return fail("a weight must be from {} to {}, not {}", kMinWeight, kMaxWeight, identity.weight);
   }
   if (identity.generation == 0) return fail("a key's generation must be 1 or more");
-  return check_name(identity.name);
+  TRY(check_name(identity.name));
+  return identity.site.empty() ? Result<>() : check_of_estate(identity);
 }
 
 Result<> check_replica(const Claim& claim) {
@@ -142,19 +154,21 @@ Result<> check_site(const wire::Site& site) {
 
 NodeKey derive_key(const Secret& secret, const wire::Identity& identity) {
   const Claim claim{identity, secret_id(secret)};
-  return {claim, keyed_hash(secret, "leash node key " + to_string(claim))};
+  return {claim,
+          keyed_hash(site_secret(secret, identity.site), "leash node key " + to_string(claim))};
 }
 
 Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role, double weight,
                           std::uint32_t date) {
   wire::Identity identity{.name = name, .role = role, .weight = weight};
+  if (keyring.is_estate()) identity.site = site_in(name);
   TRY(check_identity(identity));
   if (is_retired_secret(name)) return fail("a name may not begin with {}", kRetiredSecretPrefix);
   if (name.starts_with(kRegionSitePrefix))
     return fail("a name may not begin with {}", kRegionSitePrefix);
   if (is_left_out_entry(name)) return fail("a name may not begin with {}", kLeftOutPrefix);
   Keyring::Node& node = keyring.nodes[name];
-  const std::uint32_t last = std::max(node.issued, node.revoked);
+  const std::uint32_t last = std::max(node.issued, revoked_up_to(keyring, identity));
   if (last == kMaxGeneration) {
     return fail("{} has used every generation; give the node another name", name);
   }
@@ -214,15 +228,28 @@ std::size_t count_nodes(const Keyring& keyring) {
                                [](const auto& entry) { return !is_retired_secret(entry.first); });
 }
 
+std::vector<std::string> entries_for(const wire::Identity& identity) {
+  if (identity.role == wire::Role::kRelay) return {};
+  if (!is_customers(identity.site)) return {identity.name};
+  return {identity.name, site_entry(identity.site)};
+}
+
+std::uint32_t revoked_up_to(const Keyring& keyring, const wire::Identity& identity) {
+  std::uint32_t revoked = 0;
+  for (const std::string& name : entries_for(identity)) {
+    const auto entry = keyring.nodes.find(name);
+    if (entry != keyring.nodes.end()) revoked = std::max(revoked, entry->second.revoked);
+  }
+  return revoked;
+}
+
 Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
   const auto secret = std::ranges::find(keyring.secrets, claim.secret_id, secret_id);
-  if (secret == keyring.secrets.end()) {
+  if (secret == keyring.secrets.end() || keyring.is_estate() == claim.identity.site.empty()) {
     return fail("its key comes from secret {:08x}, which is retired or belongs to another keyring",
                 claim.secret_id);
   }
-  if (claim.identity.role == wire::Role::kRelay) return *secret;
-  const auto node = keyring.nodes.find(claim.identity.name);
-  if (node != keyring.nodes.end() && claim.identity.generation <= node->second.revoked) {
+  if (claim.identity.generation <= revoked_up_to(keyring, claim.identity)) {
     return fail("generation {} of its key is revoked", claim.identity.generation);
   }
   return *secret;
@@ -239,18 +266,21 @@ std::string digest(const Keyring& keyring) {
 
 std::string to_string(const Claim& claim) {
   const wire::Identity& identity = claim.identity;
-  return fmt::format("{} {} {} {:08x} {}{}{}", to_string(identity.role), identity.weight,
-                     identity.generation, claim.secret_id, identity.name,
-                     claim.replica.empty() ? "" : " ", claim.replica);
+  return fmt::format("{}{} {} {} {:08x} {}{}{}", identity.site.empty() ? "" : kOfEstate,
+                     to_string(identity.role), identity.weight, identity.generation,
+                     claim.secret_id, identity.name, claim.replica.empty() ? "" : " ",
+                     claim.replica);
 }
 
 Result<Claim> parse_claim(std::string_view text) {
-  std::istringstream words{std::string(text)};
+  const bool of_estate = text.starts_with(kOfEstate);
+  std::istringstream words{std::string(text.substr(of_estate ? kOfEstate.size() : 0))};
   std::string role;
   Claim claim;
   words >> role >> claim.identity.weight >> claim.identity.generation >> std::hex >>
       claim.secret_id >> claim.identity.name >> claim.replica;
   claim.identity.role = parse_role(role).value_or(wire::Role::kRobot);
+  if (of_estate) claim.identity.site = site_in(claim.identity.name);
   // A field that could not be read does not print as it was written.
   if (!check_identity(claim.identity) || !check_replica(claim) || to_string(claim) != text) {
     return fail("it is not the identity of a Leash node");

@@ -43,12 +43,21 @@ struct Pass {
   Secret key{};
 };
 
+// A key under one of an estate's later secrets, which no hub has yet.
+struct Spare {
+  std::uint32_t secret_id = 0;
+  Secret key{};
+};
+
 struct NodeKey {
   Claim claim;
   Secret key{};
   std::vector<Pass> passes;       // If there are any, the two above are those of the first.
   bool only_these_sites = false;  // An operator's key that is not meant for the whole region.
+  std::vector<Spare> spares;      // In the order of their secrets.
 
+  // Goes on to the spare under that secret, for good. False if it has none.
+  bool advance_to(std::uint32_t secret_id);
   // With no name, it is the key of one keyring. For a site that it has no pass to, it opens
   // nothing.
   [[nodiscard]] NodeKey at(std::string_view site) const;
@@ -86,6 +95,9 @@ struct Keyring {
   // Shared nodes that once had a key for this site, by left_out_entry(), and the newest generation
   // of each that is for other sites alone.
   std::map<std::string, std::uint32_t> left_out;
+  std::vector<std::string> hubs;  // Only an estate's keyring has any: addresses to start from.
+
+  [[nodiscard]] bool is_estate() const { return !hubs.empty(); }
 };
 
 Secret random_secret();
@@ -126,6 +138,9 @@ std::size_t count_nodes(const Keyring& keyring);
 // Even a revoked one, whose orders may stand, or that of a region which this site has joined.
 bool lists_operator(const Keyring& keyring);
 
+// The entries of Keyring::nodes that can revoke a key: its node's, and its customer's site's.
+std::vector<std::string> entries_for(const wire::Identity& identity);
+std::uint32_t revoked_up_to(const Keyring& keyring, const wire::Identity& identity);
 // The secret behind a claim, or why the keyring refuses it.
 Result<Secret> admit(const Keyring& keyring, const Claim& claim);
 
@@ -134,6 +149,7 @@ Result<Secret> admit(const Keyring& keyring, const Claim& claim);
 std::string digest(const Keyring& keyring);
 
 // A claim as a DTLS PSK identity, such as "robot 1.5 2 9f04c1d2 pickers:7". Each has one spelling.
+// That of an estate's key begins with "estate ".
 std::string to_string(const Claim& claim);
 Result<Claim> parse_claim(std::string_view text);
 

@@ -110,6 +110,8 @@ Result<Region> read_keyrings(const std::filesystem::path& path, const KeyringRea
   for (const std::filesystem::path& file : files) {
     region.push_back({file, TRY(read(file))});
     const Keyring& keyring = region.back().keyring;
+    if (keyring.is_estate())
+      return fail("{} is an estate's keyring; keep it out of a region's folder", file.string());
     if (keyring.site.name.empty()) {
       return fail("{0} names no site; run `leash keys site {0}`", file.string());
     }

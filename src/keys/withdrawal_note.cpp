@@ -48,7 +48,7 @@ WithdrawalList WithdrawalNote::read(std::uint32_t secret_id) const {
   Mark noted = note_.read().value();
   if (noted.damaged) {
     warn_(note_.file().string() +
-          " cannot be read, so this server has to hear it from a relay again");
+          " cannot be read, so this node has to hear it from a relay again");
   }
   if (noted.secret_id != secret_id) noted.list.rank = 0;
   return noted.list;

@@ -74,7 +74,7 @@ WithdrawalList seal_withdrawals(const Keyring& keyring) {
 void HeardWithdrawals::set_keyring(const Keyring& keyring) {
   const WithdrawalList last = std::exchange(latest_, seal_withdrawals(keyring));
   taken_ = {latest_.id};
-  if (last.rank > latest_.rank) take(keyring, last.sealed);
+  if (last.rank > latest_.rank || keyring.is_estate()) take(keyring, last.sealed);
 }
 
 bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
@@ -93,11 +93,6 @@ bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
       !revocations.ParseFromString(list.revocations())) {
     return false;
   }
-  const std::uint64_t rank = rank_of(list, revocations);
-  if (rank > latest_.rank && secrets.size() == keyring.secrets.size() &&
-      covers(revocations, keyring)) {
-    latest_ = {boost::endian::load_big_u64(hash.data()), rank, sealed};
-  }
   bool news = false;
   for (const Secret& secret : secrets) {
     const std::uint32_t id = secret_id(secret);
@@ -114,7 +109,26 @@ bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
       heard = std::max(heard, node.generation());
     }
   }
+  if (secrets.size() < keyring.secrets.size()) return news;
+  // Nobody installs an estate's keyring to revoke a key, so its list must lose nothing that was
+  // heard, as from a master that has since been restored.
+  const Keyring known = keyring.is_estate() ? with_heard(keyring) : Keyring{};
+  if (covers(revocations, keyring.is_estate() ? known : keyring)) {
+    const std::uint64_t rank = rank_of(list, revocations);
+    if (rank > latest_.rank) latest_ = {boost::endian::load_big_u64(hash.data()), rank, sealed};
+  } else if (keyring.is_estate() && news) {
+    latest_ = seal_withdrawals(known);
+    taken_.insert(latest_.id);
+  }
   return news;
+}
+
+Keyring HeardWithdrawals::with_heard(Keyring keyring) {
+  for (const auto& [name, generation] : revoked_[secret_id(keyring.secrets.back())])
+    keyring.nodes[name].revoked = std::max(keyring.nodes[name].revoked, generation);
+  std::erase_if(keyring.secrets,
+                [&](const Secret& one) { return retired_.contains(secret_id(one)); });
+  return keyring;
 }
 
 Result<> HeardWithdrawals::check(const Claim& claim) const {
@@ -123,11 +137,15 @@ Result<> HeardWithdrawals::check(const Claim& claim) const {
                 claim.secret_id);
   }
   const auto names = revoked_.find(claim.secret_id);
-  if (names == revoked_.end() || claim.identity.role == wire::Role::kRelay) return {};
-  const auto node = names->second.find(claim.identity.name);
-  if (node == names->second.end() || claim.identity.generation > node->second) return {};
-  return fail("another relay's keyring revokes generation {} of its key",
-              claim.identity.generation);
+  if (names == revoked_.end()) return {};
+  for (const std::string& name : entries_for(claim.identity)) {
+    const auto node = names->second.find(name);
+    if (node == names->second.end() || claim.identity.generation > node->second) continue;
+    return fail("{} revokes generation {} of its key",
+                claim.identity.site.empty() ? "another relay's keyring" : "the estate",
+                claim.identity.generation);
+  }
+  return {};
 }
 
 }  // namespace leash::io

@@ -4,6 +4,8 @@
 // later one that it has heard. A server can neither check nor change a list. It keeps the latest,
 // and offers that to its relays, which use its slots only once they have taken it. The archive asks
 // relays for theirs.
+//
+// An estate's list goes the same way between its hubs, which note it themselves.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +46,9 @@ class HeardWithdrawals {
   [[nodiscard]] Result<> check(const Claim& claim) const;
 
  private:
+  // With what counts against its newest secret.
+  Keyring with_heard(Keyring keyring);
+
   WithdrawalList latest_;
   std::set<std::uint64_t> taken_;
   std::set<std::uint32_t> retired_;

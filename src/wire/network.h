@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxNameBytes = 128;
 // A pool is the role of a key alone. Each node that holds one is a server.
 enum class Role : std::uint8_t { kRobot, kRelay, kServer, kOperator, kPool };
 
+// In place of a site: the whole estate, whose hubs serve customers' sites. See keys/estate.h.
+inline const std::string kEstate = "*";
+
 // What a link's handshake proved about its far end.
 struct Identity {
   std::string name;
@@ -38,6 +41,9 @@ struct Identity {
   double weight = 1;
   std::uint32_t generation = 1;
   std::string pool;  // Of a server that is one of a pool's replicas.
+  // Empty unless its key is an estate's. Then it is a customer's site, and `name` is SITE/NAME; or
+  // it is kEstate, for a hub and for the vendor's own operators.
+  std::string site;
 };
 
 // How a link uses the node's interfaces. They are numbered from 0, the preferred first.
@@ -60,7 +66,8 @@ class Network {
   }
   // Shakes hands with the relay at "host:port", again and again until it succeeds or is closed.
   virtual LinkId dial(const std::string& address) = 0;
-  // For a node whose key names sites. Only a relay of that site can finish the handshake.
+  // For a node whose key names sites. Only a relay of that site can finish the handshake. A hub
+  // reaches the hubs of every zone at kEstate, and both ends then see that as the peer's site.
   virtual LinkId dial_at(const std::string& /*site*/, const std::string& address) {
     return dial(address);
   }

@@ -1,12 +1,17 @@
 // The three nodes' handlers. A small fleet drives in virtual time while the input rewrites fields
 // of its messages, which reaches states that made-up messages never would.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cassert>
 #include <deque>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
+#include "base/random.h"
+#include "keys/estate.h"
 #include "relay/relay.h"
 #include "rig/test_robot.h"
 #include "schema.h"
@@ -152,6 +157,94 @@ void drive(std::string_view input, bool crowded) {
   if (input.empty()) assert(std::ranges::any_of(robots, drove));
 }
 
+// A hub's side of its links. Only one customer's messages are rewritten.
+class Customers final : public wire::Node {
+ public:
+  Customers(rig::Port& port, wire::Node& hub, Rules& rules) : hub_(hub), rules_(rules) {
+    port.plug(*this);
+  }
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    wire::Identity customer = peer;
+    if (peer.role == wire::Role::kRobot) {
+      customer.site = io::site_in(peer.name);
+      const LinkId last = std::exchange(links_[peer.name], link);
+      if (last != LinkId{}) hub_.on_link_down(now, last);
+    }
+    hub_.on_link_up(now, link, customer);
+  }
+  void on_link_down(Instant now, LinkId link) override { hub_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    hub_.on_datagram(now, link, link == links_["rogue/tray"] ? rules_.rewrite(datagram) : datagram);
+  }
+  void on_timer(Instant now) override { hub_.on_timer(now); }
+  [[nodiscard]] Instant next_timer() const override { return hub_.next_timer(); }
+
+ private:
+  wire::Node& hub_;
+  Rules& rules_;
+  std::map<std::string, LinkId> links_;
+};
+
+// What reaches the rogue must say nothing of the other site.
+class Listener final : public wire::Node {
+ public:
+  explicit Listener(rig::TestRobot& robot) : robot_(robot) { robot.port.plug(*this); }
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    robot_.on_link_up(now, link, peer);
+  }
+  void on_link_down(Instant now, LinkId link) override { robot_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    assert(datagram.find(hidden) == std::string_view::npos);
+    robot_.on_datagram(now, link, datagram);
+  }
+  void on_timer(Instant now) override { robot_.on_timer(now); }
+  [[nodiscard]] Instant next_timer() const override { return robot_.next_timer(); }
+
+  std::string hidden;
+
+ private:
+  rig::TestRobot& robot_;
+};
+
+// Gives how far the other site's robots drive.
+std::uint64_t drive_beside_a_rogue(std::string_view input) {
+  // The fuzzer learns the strings that are compared, so each input gets a name of its own.
+  const std::string hidden = fmt::format("{:016x}", stable_hash(input));
+  Rules rules(input);
+  rig::Switchboard board;
+  const std::vector<std::string> addresses{"a", "b"};
+  std::deque<Customers> plugs;
+  std::deque<relay::Relay> hubs;
+  for (const std::string& name : addresses) {
+    rig::Port& port = board.add(name, wire::Role::kRelay);
+    hubs.emplace_back(board.now(), relay::Options{name, name, addresses}, port, 1);
+    plugs.emplace_back(port, hubs.back(), rules);
+  }
+  SteadyModel model(board);
+  rig::Port& port = board.add("pool", wire::Role::kServer);
+  server::Server server(board.now(), {"pool", addresses, 8}, port, model, 1);
+  port.plug(server);
+  std::deque<rig::TestRobot> robots;
+  for (const std::string& name : {std::string("rogue/tray"), hidden + "/tray", hidden + "/tug"}) {
+    rig::TestRobot& robot = robots.emplace_back(board, name, guard::Limits{}, addresses);
+    robot.frame_period = 67ms;
+    robot.pilot().set_instruction(board.now(), "go, " + name);
+  }
+  Listener listener(robots.front());
+  listener.hidden = hidden;
+
+  board.run_for(3s);
+  std::uint64_t driven_um = 0;
+  for (rig::TestRobot& robot : robots | std::views::drop(1)) {
+    assert(robot.broken_promises().empty() && robot.pilot().tally().driven_um > 0);
+    driven_um += robot.pilot().tally().driven_um;
+  }
+  return driven_um;
+}
+
+const Target kHub("hub", 150, noise, drive_beside_a_rogue);
 const Target kNodes("nodes", 400, noise, [](std::string_view input) { drive(input, false); });
 const Target kCrowd("crowd", 60, noise, [](std::string_view input) { drive(input, true); });
 

@@ -4,6 +4,7 @@
 #include "io/net/address.h"
 #include "io/net/dtls.h"
 #include "io/net/list_transfer.h"
+#include "keys/estate.h"
 #include "ros/dds/packet.h"
 #include "schema.h"
 #include "target.h"
@@ -117,7 +118,8 @@ const Target kHandshake("handshake", 20'000, no_seeds, [](std::string_view input
       packet.resize(std::max(packet.size(), at + 1));
       packet[at] = static_cast<char>(bytes.number());
     }
-    if (io::kind_of(packet) == io::PacketKind::kHello) assert(!io::hello_nonce(packet).empty());
+    if (io::kind_of(packet) == io::PacketKind::kHello)
+      assert(!io::hello_nonce(packet).empty() && io::hello_cookie(packet).size() < packet.size());
     return packet;
   };
   const auto key_for = [](std::string_view text) -> std::optional<io::Secret> {
@@ -126,7 +128,13 @@ const Target kHandshake("handshake", 20'000, no_seeds, [](std::string_view input
     return io::derive_key({}, claim->identity).key;
   };
   const auto relay = io::Dtls::listen("relay");
-  const auto robot = io::Dtls::dial(io::derive_key({}, {.name = "picker"}), out);
+  io::NodeKey key = io::derive_key({}, {.name = "picker"});
+  if (input.size() % 2 == 1) {  // A customer's robot, which a hub tells to go on to a spare.
+    key = io::derive_key({1}, {.name = "c1/tray", .site = "c1"});
+    io::add_spares(key, {io::Secret{}});
+    relay->announce({});
+  }
+  const auto robot = io::Dtls::dial(key, out);
   relay->take_hello(carry(), "cookie", out);
   robot->take_reply(carry(), out);
   if (!relay->take_hello(carry(), "cookie", out)) return;
@@ -148,7 +156,8 @@ const Target kHandshake("handshake", 20'000, no_seeds, [](std::string_view input
 const Target kWithdrawals("withdrawals", 5000, no_seeds, [](std::string_view input) {
   Bytes bytes(input);
   io::Keyring restored{.secrets = {io::Secret{}}};
-  const auto kept = io::issue_key(restored, "kept", wire::Role::kRobot).value();
+  if (input.size() % 2 == 1) restored.hubs = {"hub"};
+  const auto kept = io::issue_key(restored, "c1/kept", wire::Role::kRobot).value();
   io::Keyring newest = restored;
   for (char name = 'a'; name < 'k'; ++name) newest.nodes[std::string(120, name)].revoked = 1;
   const io::WithdrawalList list = io::seal_withdrawals(newest);
@@ -180,11 +189,18 @@ const Target kRtps(
 const Target kNames(
     "names", 100'000,
     [] {
-      return Inputs{"robot 1.5 2 9f04c1d2 pickers:7", "10.0.0.7:7400", "[fd00::7]:7400"};
+      return Inputs{"robot 1.5 2 9f04c1d2 pickers:7", "estate robot 1 1 9f04c1d2 c1/tray",
+                    "10.0.0.7:7400", "[fd00::7]:7400"};
     },
     [](std::string_view input) {
-      if (const Result<io::Claim> claim = io::parse_claim(input))
+      if (const Result<io::Claim> claim = io::parse_claim(input)) {
         assert(to_string(*claim) == input);
+        const wire::Identity& node = claim->identity;
+        const bool is_customers = io::is_customers(node.site);
+        assert(is_customers == (!node.site.empty() && node.name.find('/') != std::string::npos));
+        assert(!is_customers || node.role == wire::Role::kRobot ||
+               node.role == wire::Role::kOperator);
+      }
       if (const Result<io::Address> address = io::parse_address(input)) {
         assert(io::parse_address(to_string(*address)) == *address);
       }

@@ -22,9 +22,14 @@ struct Arguments {
   std::optional<double> planned_slots;
   std::optional<int> reserved_slots;
   std::optional<int> max_slots;
+  std::string customer;  // Its site's name.
+  fs::path config;
   bool keep_newest = false;
   bool force = false;
 };
+
+// In its site. A new customer gets this one.
+constexpr std::string_view kCustomersOperator = "operator";
 
 Result<> init(const Arguments& arguments);
 Result<> rotate(const Arguments& arguments, io::Keyring keyring);
@@ -32,6 +37,9 @@ Result<> retire(const Arguments& arguments, io::Keyring keyring);
 
 Result<> issue(const Arguments& arguments, Keyrings keyrings);
 Result<> revoke(const Arguments& arguments, Keyrings keyrings);
+
+Result<> set_estate(const Arguments& arguments);
+Result<> add_customer(const Arguments& arguments, io::Keyring estate);
 
 Result<> set_site(const Arguments& arguments, io::Keyring keyring);
 Result<> list(const Arguments& arguments, const Keyrings& keyrings);

@@ -5,8 +5,10 @@
 
 #include "base/try.h"
 #include "cli/keys/commands.h"
+#include "cli/keys/estate.h"
 #include "host/signals_blocked.h"
 #include "io/replace_file.h"
+#include "keys/estate.h"
 #include "keys/key_files.h"
 
 namespace leash::cli::keys {
@@ -31,10 +33,13 @@ bool is_same_node(const io::NodeKey& old, const io::NodeKey& key, const Keyrings
   });
 }
 
-Result<fs::path> file_for(const Arguments& arguments, const std::string& name) {
+// A customer's keys go in a folder that is named for its site.
+Result<fs::path> file_for(const Arguments& arguments, const io::Keyring& keyring,
+                          const std::string& name) {
   fs::path file = arguments.out;
   if (file.empty() || fs::is_directory(file)) {
-    if (name.find('/') != std::string::npos) return fail("{}: name its file with --out", name);
+    if (!keyring.is_estate() && name.find('/') != std::string::npos)
+      return fail("{}: name its file with --out", name);
     file /= name + ".key";
   } else if (arguments.names.size() > 1) {
     return fail("{}: with several names, --out must be a folder that exists", file.string());
@@ -46,14 +51,14 @@ Result<fs::path> file_for(const Arguments& arguments, const std::string& name) {
 std::uint32_t replaced_generation(const Arguments& arguments, const io::Keyring& keyring,
                                   const std::string& name) {
   const Result<io::NodeKey> old =
-      file_for(arguments, name).and_then(config::Document::load).and_then(io::parse_key);
+      file_for(arguments, keyring, name).and_then(config::Document::load).and_then(io::parse_key);
   return old && comes_from(*old, keyring) ? old->claim.identity.generation : 0;
 }
 
 Result<fs::path> key_file(const Arguments& arguments, const Keyrings& keyrings,
                           const io::NodeKey& key) {
   const std::string& name = key.claim.identity.name;
-  fs::path file = TRY(file_for(arguments, name));
+  fs::path file = TRY(file_for(arguments, keyrings.front().keyring, name));
   if (fs::exists(file)) {
     const Result<io::NodeKey> old = config::Document::load(file).and_then(io::parse_key);
     if (!old || old->claim.identity.name != name) {
@@ -162,7 +167,18 @@ Result<io::NodeKey> next_key(const Arguments& arguments, Keyrings& keyrings,
         name);
   }
   io::Keyring& keyring = keyrings.front().keyring;
-  io::NodeKey key = TRY(io::issue_key(keyring, name, node.role, node.weight, date_s()));
+  const bool is_first_operator =
+      !arguments.customer.empty() &&
+      name == io::site_entry(arguments.customer).append(kCustomersOperator);
+  // A robot under a mistyped site would obey none of its own site's orders.
+  if (const std::string site = io::site_in(name); keyring.is_estate() && io::is_customers(site) &&
+                                                  arguments.customer.empty() &&
+                                                  nodes_of(keyring, site).empty()) {
+    return fail("no customer's site is named {}; add it with `leash keys customer`", site);
+  }
+  io::NodeKey key = TRY(io::issue_key(
+      keyring, name, is_first_operator ? wire::Role::kOperator : node.role, node.weight, date_s()));
+  if (keyring.is_estate()) io::add_spares(key, TRY(secrets_to_come(arguments.keyring, keyring)));
   keyring.nodes.at(name).sharing = io::Sharing::kThisSite;
   return key;
 }
@@ -178,6 +194,9 @@ std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys, std::string_v
     std::vector<std::future<Result<>>> writes;
     for (std::size_t i = results.size(); i < keys.size() && writes.size() < kAtOnce; ++i) {
       writes.push_back(std::async(std::launch::async, [&next = keys[i], site] {
+        std::error_code seen_by_the_write;
+        if (io::is_customers(next.second.claim.identity.site))
+          fs::create_directory(next.first.parent_path(), seen_by_the_write);
         return io::write_key(next.first, next.second, next.second.passes.empty() ? site : "");
       }));
     }

@@ -5,6 +5,8 @@
 
 #include "base/try.h"
 #include "cli/keys/commands.h"
+#include "cli/keys/estate.h"
+#include "keys/estate.h"
 
 namespace leash::cli::keys {
 namespace {
@@ -87,9 +89,33 @@ Result<std::string> revoke_one(const Arguments& arguments, Keyrings& keyrings,
       name, rest);
 }
 
+// SITE/ stands for all of a customer's keys, also those that a restored keyring lacks.
+Result<> revoke_in_estate(const Arguments& arguments, Keyrings& keyrings) {
+  io::Keyring& estate = keyrings.front().keyring;
+  std::string done;
+  for (const std::string& name : arguments.names) {
+    const bool is_site = name == io::site_entry(io::site_in(name));
+    const std::vector<std::string> nodes = nodes_of(estate, is_site ? io::site_in(name) : name);
+    if (!is_site && !nodes.empty() && !estate.nodes.contains(name))
+      return fail("{0} is a site; to revoke all of its keys, write {0}/", name);
+    if (!is_site || nodes.empty()) {
+      done += TRY(revoke_one(arguments, keyrings, name));
+      continue;
+    }
+    for (const std::string& node : nodes) done += TRY(revoke_one(arguments, keyrings, node));
+    if (arguments.keep_newest) continue;
+    const io::Keyring::Node whole{.secret_id = io::secret_id(estate.secrets.back()), .issued = 1};
+    io::revoke_all_keys(estate.nodes.try_emplace(name, whole).first->second, date_s());
+  }
+  done.pop_back();
+  TRY(save(arguments.keyring, estate, done));
+  return tell_hubs(estate);
+}
+
 }  // namespace
 
 Result<> revoke(const Arguments& arguments, Keyrings keyrings) {
+  if (keyrings.front().keyring.is_estate()) return revoke_in_estate(arguments, keyrings);
   std::string done;
   for (const std::string& name : arguments.names)
     done += TRY(revoke_one(arguments, keyrings, name));

@@ -2,9 +2,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/try.h"
 #include "cli/keys/commands.h"
+#include "cli/keys/estate.h"
+#include "keys/estate.h"
 #include "keys/key_files.h"
 #include "ops/keys_reports.h"
 
@@ -45,6 +48,18 @@ Result<std::string> ask_relays(const Arguments& arguments, const io::Keyring& ke
       listened_s);
 }
 
+// Those whose keys work under the newest: itself, and in an estate the few before it, by spares.
+Result<std::set<std::uint32_t>> secrets_that_lead_on(const Arguments& arguments,
+                                                     const io::Keyring& keyring) {
+  if (!keyring.is_estate()) return std::set{io::secret_id(keyring.secrets.back())};
+  const io::Secret root = TRY(io::read_root(root_of(arguments.keyring)));
+  const std::size_t count = io::secret_ids_ever(keyring).size();
+  std::set<std::uint32_t> ids;
+  for (std::size_t number = count - std::min(count, io::kSpares + 1); number < count; ++number)
+    ids.insert(io::secret_id(io::nth_secret(root, number)));
+  return ids;
+}
+
 }  // namespace
 
 Result<> init(const Arguments& arguments) {
@@ -64,6 +79,14 @@ Result<> rotate(const Arguments& arguments, io::Keyring keyring) {
   if (keyring.secrets.size() == io::kMaxSecrets) {
     return fail("the keyring has {} secrets; first run `leash keys retire`", io::kMaxSecrets);
   }
+  if (keyring.is_estate()) {
+    keyring.secrets.push_back(TRY(secrets_to_come(arguments.keyring, keyring)).front());
+    return save(
+        arguments.keyring, keyring,
+        fmt::format("Added secret {:08x}. Copy the keyring to every hub and to the archive, "
+                    "and restart them one at a time.\nThen run `leash keys retire`.",
+                    io::secret_id(keyring.secrets.back())));
+  }
   keyring.secrets.push_back(io::random_secret());
   return save(arguments.keyring, keyring,
               fmt::format("Added secret {:08x}. {}\nThen issue each node a new key, and run `leash "
@@ -75,9 +98,10 @@ Result<> retire(const Arguments& arguments, io::Keyring keyring) {
   if (keyring.secrets.size() == 1)
     return fail("there is no old secret; `leash keys rotate` adds a new one");
   const std::uint32_t newest = io::secret_id(keyring.secrets.back());
+  const std::set<std::uint32_t> usable = TRY(secrets_that_lead_on(arguments, keyring));
   std::vector<std::string_view> behind;
   for (const auto& [name, node] : keyring.nodes) {
-    if (node.revoked < node.issued && node.secret_id != newest) behind.push_back(name);
+    if (node.revoked < node.issued && !usable.contains(node.secret_id)) behind.push_back(name);
   }
   if (!arguments.force && !behind.empty()) {
     return fail(
@@ -86,13 +110,14 @@ Result<> retire(const Arguments& arguments, io::Keyring keyring) {
         fmt::join(behind, ", "), behind.size() == 1 ? "has" : "have");
   }
   std::string heard;
-  if (!arguments.force) {
+  if (!arguments.force && !keyring.is_estate()) {
     TRY(check_lists_every_node(arguments, keyring));
     heard = TRY(ask_relays(arguments, keyring));
   }
   io::retire_secrets(keyring);
   TRY(save(arguments.keyring, keyring,
            fmt::format("{}Only secret {:08x} is left. {}", heard, newest, kPassItOn)));
+  if (keyring.is_estate()) return tell_hubs(keyring);
   // Nodes that the keyring lacked are locked out now.
   TRY(forget_names(arguments.keyring));
   note_names(arguments.keyring, keyring);

@@ -27,7 +27,9 @@ void list_one(const io::Keyring& keyring) {
     if (io::is_retired_secret(name)) continue;
     std::string state = node.secret_id == newest ? "valid" : "valid, from an old secret";
     if (node.revoked < node.issued - 1) state += "; older keys are not revoked";
-    if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
+    if (keyring.is_estate()) {  // Its keys have spares.
+      state = node.revoked >= node.issued ? "revoked" : state.replace(0, state.find(';'), "valid");
+    } else if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
       state = node.revoked >= node.issued ? "revoked" : "from a retired secret";
     }
     if (is_shared(node)) state += "; shared between sites";
@@ -76,6 +78,7 @@ Result<> introduce_to_region(const fs::path& master, std::string_view marked) {
 }  // namespace
 
 Result<> set_site(const Arguments& arguments, io::Keyring keyring) {
+  if (keyring.is_estate()) return fail("an estate's sites are made by `leash keys customer`");
   wire::Site& site = keyring.site;
   const bool is_new = site.name.empty();
   if (is_new && (arguments.relays.empty() || !arguments.planned_slots)) {

@@ -65,6 +65,22 @@ void read_order_keys(config::Table root, RelayConfig& config) {
   orders.kept = kept.value_or(wire::Kept());
 }
 
+void read_estate(config::Table root, RelayConfig& config) {
+  if (config.keyring.is_estate()) {
+    root.refuse("keyring",
+                "is an estate's, so name it as `estate`. A hub also has a keyring of its own, for "
+                "its servers: make that with `leash keys init`");
+  }
+  if (!root.has("estate")) return;
+  config.estate_file = root.path("estate");
+  config.estate = read_keyring(root, "estate");
+  config.options.hubs = config.estate.hubs;
+  if (!config.estate.secrets.empty() && !config.estate.is_estate())
+    root.refuse("estate", "is no estate's keyring; make one with `leash keys estate`");
+  if (config.options.name.find('/') != std::string::npos)
+    root.refuse("name", "a hub's name may have no slash");
+}
+
 }  // namespace
 
 wire::Kept::Cluster cluster_of(const io::Keyring& keyring) {
@@ -115,6 +131,7 @@ RelayConfig read_relay_config(config::Table root) {
   config.keyring = read_keyring(root);
   if (!root.has("relays")) options.relays = config.keyring.site.relays;
   options.orders.keyring_lists_relays = !root.has("relays");
+  read_estate(root, config);
   read_order_keys(root, config);
   return config;
 }

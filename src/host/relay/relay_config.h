@@ -19,6 +19,8 @@ struct RelayConfig {
   std::filesystem::path keyring_file;
   io::Keyring keyring;
   std::filesystem::path orders_file;
+  std::filesystem::path estate_file;  // Empty unless it is a hub.
+  io::Keyring estate;
 };
 
 // Also reads the keyring and the saved orders.

@@ -14,13 +14,20 @@ bool lists_pool(const io::Keyring& keyring) {
       keyring.nodes, [](const auto& entry) { return entry.second.role == wire::Role::kPool; });
 }
 
+io::RelayKeys keys_of(const relay::Options& options, const io::Keyring& keyring,
+                      const io::Keyring& estate) {
+  return {options.name, keyring, estate,
+          options.hubs == std::vector{options.address} ||
+              options.orders.catch_up == relay::CatchUp::kAlone};
+}
+
 }  // namespace
 
 RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
                      const relay::Options& options, io::Warn warn,
-                     const std::filesystem::path& orders_file)
+                     const std::filesystem::path& orders_file, const io::Keyring& estate)
     : OrderSeals(keyring),
-      NodeHost(loop, socket, io::RelayKeys{options.name, keyring}, std::move(warn),
+      NodeHost(loop, socket, keys_of(options, keyring, estate), std::move(warn),
                [&](wire::Network& network) {
                  relay::Options own = options;
                  own.orders.seal =
@@ -33,7 +40,7 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
                    own.orders.save = std::bind_front(&RelayHost::save_orders, this);
                  return relay::Relay(loop.clock().now(), std::move(own), network, entropy());
                }),
-      name_(options.name),
+      keys_(keys_of(options, keyring, estate)),
       max_wait_(options.max_wait),
       keyring_digest_(io::digest(keyring)),
       site_(keyring.site),
@@ -52,7 +59,13 @@ void RelayHost::set_keyring(io::Keyring keyring) {
   lists_pool_ = lists_pool(keyring);
   join_region(keyring);
   secret_ids_ = io::secret_ids(keyring);
-  network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
+  keys_.keyring = std::move(keyring);
+  network_.set_credentials(keys_);
+}
+
+void RelayHost::set_estate(io::Keyring estate) {
+  keys_.estate = std::move(estate);
+  network_.set_credentials(keys_);
 }
 
 void RelayHost::join_region(const io::Keyring& keyring) {

@@ -27,13 +27,14 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
     bool lists_pool = false;  // Its keyring does.
   };
 
-  // With no `orders_file`, it confirms no order.
+  // With no `orders_file`, it confirms no order. With an `estate`, it is a hub.
   RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
             const relay::Options& options, io::Warn warn,
-            const std::filesystem::path& orders_file = {});
+            const std::filesystem::path& orders_file = {}, const io::Keyring& estate = {});
 
   // Links whose keys this refuses end at once.
   void set_keyring(io::Keyring keyring);
+  void set_estate(io::Keyring estate);
   void set_lists_operator(bool lists) { node_.set_lists_operator(lists); }
   [[nodiscard]] std::uint32_t steered() const { return node_.steered(); }
 
@@ -47,7 +48,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
   void join_region(const io::Keyring& keyring);
   void save_orders(wire::Kept kept, std::uint64_t digest);
 
-  const std::string name_;
+  io::RelayKeys keys_;
   const Instant started_ = now();
   const Duration max_wait_;
   std::string keyring_digest_;

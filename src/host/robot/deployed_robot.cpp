@@ -73,6 +73,11 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
   add_filter("", keeps_frames);
   for (const std::string& camera : config.options.cameras) add_filter(camera, false);
   network_.on_proven(io::KeyNoter(membership_.key_file, voice.warn));
+  network_.on_spare_taken(
+      [this, note = io::SpareNoter(membership_.key_file, voice.warn)](const io::NodeKey& key) {
+        note(key);
+        custodian_.set_key(key);
+      });
   network_.drive(host_);
   if (config.wifi != "off") {
     wifi_ = watch_wifi(config.wifi == "auto" ? "" : config.wifi, [this](const AccessPoint& point) {

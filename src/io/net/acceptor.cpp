@@ -1,6 +1,10 @@
 #include "io/net/acceptor.h"
 
+#include <openssl/crypto.h>
+
 #include <utility>
+
+#include "io/net/socket_address.h"
 
 namespace leash::io {
 namespace {
@@ -10,6 +14,13 @@ constexpr Duration kCookieLife = 600s;
 constexpr std::size_t kCookieBytes = 16;
 // A handshake has two. A whole fleet may be behind one address, and dial at the same instant.
 constexpr Rate kHellosFromOneHost{.interval = 250us, .burst = 8000};
+// From all hosts together, so that no flood takes much of the relay's time. A cookie costs about
+// 10 us, and a greeting and its proof 200 (journal/forward-secrecy.md).
+constexpr Rate kCookies{.interval = 100us, .burst = 16'000};
+constexpr Rate kGreetings{.interval = 2ms, .burst = 8000};
+// The rest of those are kept for hosts that ask for no more than a shop does.
+constexpr Rate kGreetingsOfAnyHost{.interval = kGreetings.interval, .burst = 6000};
+constexpr Rate kModest{.interval = 200ms, .burst = 200};
 
 std::string why_it_failed(const Address& from, const std::optional<Claim>& claim,
                           const std::string& refusal) {
@@ -39,19 +50,30 @@ Acceptor::Acceptor(Endpoint& endpoint)
 
 void Acceptor::on_hello(const Address& from, std::string_view hello) {
   const Instant now = endpoint_.now();
+  Host& host = host_of(from);
+  const std::string_view shown = hello_cookie(hello);
+  if (host.hellos.empty(now, kHellosFromOneHost) ||
+      (shown.empty() && cookies_.empty(now, kCookies))) {
+    ++endpoint_.stats.refused_packets;
+    return;
+  }
   const auto known = by_address_.find(from);
   const std::string nonce(hello_nonce(hello));
   const bool repeated = (known != by_address_.end() && known->second->nonce == nonce) ||
                         finished_.contains(nonce + to_string(from));
-  if (repeated || !budget_of_host(from).try_take(now, kHellosFromOneHost)) {
+  const std::string cookie = cookie_for(from, now);
+  const bool has_cookie = shown.size() == cookie.size() &&
+                          CRYPTO_memcmp(shown.data(), cookie.data(), cookie.size()) == 0;
+  if (repeated || !may_answer(now, host, has_cookie)) {
     ++endpoint_.stats.refused_packets;
     return;
   }
   if (known != by_address_.end()) known->second->overlaps = true;
   if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
+  if (endpoint_.is_hub()) listener_->announce(endpoint_.relay_keys()->estate.secrets.back());
   std::string reply;
   std::unique_ptr<Dtls> dtls;
-  if (listener_->take_hello(hello, cookie_for(from, now), reply)) dtls = std::move(listener_);
+  if (listener_->take_hello(hello, cookie, reply)) dtls = std::move(listener_);
   // A hello in fragments gets no greeting, and OpenSSL would keep room for the rest of it.
   if (kind_of(reply) == PacketKind::kGreeting) {
     const bool overlaps = take(from).has_value();
@@ -75,6 +97,8 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   const auto key_for = [&](std::string_view text) -> std::optional<Secret> {
     const Result<Secret> secret = parse_claim(text).and_then(
         [&](const Claim& parsed) { return endpoint_.admit(claim.emplace(parsed)); });
+    // Every node that can read an estate's key has that.
+    if (secret && !claim->identity.site.empty() && !handshake->dtls->is_forward_secret()) return {};
     if (secret) return derive_key(*secret, claim->identity).key;
     refusal = secret.error().message;
     return {};
@@ -97,8 +121,18 @@ std::string Acceptor::cookie_for(const Address& address, Instant now) const {
   return {hash.begin(), hash.begin() + kCookieBytes};
 }
 
-TokenBucket& Acceptor::budget_of_host(const Address& address) {
-  return hosts_[std::hash<Address>()({.ip = address.ip}) % hosts_.size()];
+// One host may have a whole IPv6 network.
+Acceptor::Host& Acceptor::host_of(const Address& address) {
+  Address network{.ip = address.ip};
+  if (!is_ipv4(address)) std::fill(network.ip.begin() + network.ip.size() / 2, network.ip.end(), 0);
+  return hosts_[std::hash<Address>()(network) % hosts_.size()];
+}
+
+bool Acceptor::may_answer(Instant now, Host& host, bool has_cookie) {
+  host.hellos.take(now, kHellosFromOneHost);
+  if (!has_cookie) return cookies_.try_take(now, kCookies);
+  return greetings_.try_take(
+      now, host.greetings.try_take(now, kModest) ? kGreetings : kGreetingsOfAnyHost);
 }
 
 std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {

@@ -32,8 +32,14 @@ class Acceptor {
     std::unique_ptr<Dtls> dtls;
   };
 
+  struct Host {
+    TokenBucket hellos;
+    TokenBucket greetings;
+  };
+
   [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
-  TokenBucket& budget_of_host(const Address& address);
+  Host& host_of(const Address& address);
+  bool may_answer(Instant now, Host& host, bool has_cookie);
   std::optional<Handshake> take(const Address& address);
   void note_finished(std::string handshake);
   void drop_oldest();
@@ -47,7 +53,9 @@ class Acceptor {
   // The last that succeeded, by nonce and address. A late copy of a hello must start no other.
   std::unordered_set<std::string> finished_;
   std::deque<std::string> finished_in_order_;
-  std::array<TokenBucket, 1024> hosts_;
+  std::array<Host, 1024> hosts_;
+  TokenBucket cookies_;
+  TokenBucket greetings_;
   Timer expiry_;
 };
 

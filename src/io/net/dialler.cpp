@@ -22,6 +22,7 @@ void Dialler::dial(LinkId link, const std::string& site, const std::string& addr
   dial.site = site;
   dial.interface = interface;
   dial.way = names.empty() ? address : fmt::format("{} by {}", address, names[interface]);
+  if (site == wire::kEstate) dial.way += ", as a hub";
   try_again(link);
 }
 
@@ -57,7 +58,6 @@ void Dialler::try_again(LinkId link) {
   const NodeKey key = next_key(dial);
   std::string hello;
   dial.address = address;
-  dial.claim = key.claim;
   // In a swamped radio cell only a marked attempt ends in time, and some networks drop all marked.
   dial.expedited = (dial.attempts - 1) / addresses.size() % 2 == 1;
   while (hello.empty() || is_expedited(hello_nonce(hello)) != dial.expedited) {
@@ -86,11 +86,14 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
     dial.awaited = PacketKind::kOther;
     dial.retry.cancel();
     failures_.erase(dial.way);
-    wire::Identity relay{.name = dial.dtls->relay_name(), .role = wire::Role::kRelay};
+    const Claim claim = dial.dtls->claim();
+    wire::Identity relay{.name = dial.dtls->relay_name(),
+                         .role = wire::Role::kRelay,
+                         .site = claim.identity.site.empty() ? "" : wire::kEstate};
     // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
     const Address address{.ip = from.ip, .port = from.port, .outlet = from.outlet};
-    std::pair done{link->second, Session{std::move(dial.dtls), address, std::move(relay),
-                                         dial.claim, dial.site, std::move(dial.outlet)}};
+    std::pair done{link->second, Session{std::move(dial.dtls), address, std::move(relay), claim,
+                                         dial.site, std::move(dial.outlet)}};
     release_address(dial);
     return done;
   }
@@ -136,7 +139,7 @@ void Dialler::note_failure(const Dial& dial) {
       endpoint_.now(),
       fmt::format("relay {} at {} answers, but does not accept the key of {}: it is wrong, revoked "
                   "or from another keyring. The relay's log says which",
-                  dial.dtls->relay_name(), dial.target, dial.claim.identity.name));
+                  dial.dtls->relay_name(), dial.target, dial.dtls->claim().identity.name));
 }
 
 // Dials take turns, or one site could keep a server from another by listing that one's address.
@@ -159,9 +162,12 @@ NodeKey Dialler::next_key(const Dial& dial) {
   if (relay == nullptr) return endpoint_.own_key().at(dial.site);
   const auto failures = failures_.find(dial.way);
   const std::size_t refusals = failures == failures_.end() ? 0 : failures->second.unwelcome;
-  const std::vector<Secret>& secrets = relay->keyring.secrets;
+  const Keyring& keyring = endpoint_.keyring_for(dial.site);
+  const std::vector<Secret>& secrets = keyring.secrets;
   return derive_key(secrets[secrets.size() - 1 - refusals % secrets.size()],
-                    {.name = relay->name, .role = wire::Role::kRelay});
+                    {.name = relay->name,
+                     .role = wire::Role::kRelay,
+                     .site = keyring.is_estate() ? wire::kEstate : ""});
 }
 
 }  // namespace leash::io

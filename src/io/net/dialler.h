@@ -45,7 +45,6 @@ class Dialler {
     std::size_t attempts = 0;
     bool expedited = false;  // This attempt.
     std::optional<Address> address;
-    Claim claim;
     std::unique_ptr<Dtls> dtls;
     PacketKind awaited = PacketKind::kOther;
     Instant sent;

@@ -1,12 +1,15 @@
 #include "io/net/dtls.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cassert>
 #include <limits>
+#include <sstream>
 #include <utility>
 
 #include "io/net/socket.h"
@@ -14,8 +17,11 @@
 namespace leash::io {
 namespace {
 
-// An AEAD suite: with a CBC one, a single damaged packet would end the session.
-constexpr const char* kSuite = "PSK-AES128-GCM-SHA256";
+// AEAD suites: with a CBC one, a single damaged packet would end the session. The second has no
+// forward secrecy, and is for peers of 505061d9. Nobody without the key can force it on others.
+constexpr const char* kSuites = "ECDHE-PSK-CHACHA20-POLY1305:PSK-AES128-GCM-SHA256";
+constexpr std::size_t kStreamBytes = EVP_GCM_TLS_EXPLICIT_IV_LEN;
+constexpr std::size_t kRecordLengthAt = 11;
 constexpr std::size_t kSealBytes =
     DTLS1_RT_HEADER_LENGTH + EVP_GCM_TLS_EXPLICIT_IV_LEN + EVP_GCM_TLS_TAG_LEN;
 static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
@@ -24,6 +30,11 @@ static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
 constexpr std::array<unsigned char, 8> kProtocols{7, 'l', 'e', 'a', 's', 'h', '/', '4'};
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
+
+void set_record_length(char* record, std::size_t record_bytes) {
+  boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(record) + kRecordLengthAt,
+                               record_bytes - DTLS1_RT_HEADER_LENGTH);
+}
 
 }  // namespace
 
@@ -36,7 +47,7 @@ PacketKind kind_of(std::string_view packet) {
   if (bytes[0] == SSL3_RT_APPLICATION_DATA) {
     // A session that is up sees only single sealed records. OpenSSL would store those of a later
     // epoch unchecked, and act on some in the clear.
-    const std::size_t length = boost::endian::load_big_u16(bytes + 11);
+    const std::size_t length = boost::endian::load_big_u16(bytes + kRecordLengthAt);
     const bool sealed = epoch == 1 && boost::endian::load_big_u16(bytes + 1) == DTLS1_2_VERSION &&
                         packet.size() > kSealBytes &&
                         packet.size() == DTLS1_RT_HEADER_LENGTH + length;
@@ -64,6 +75,17 @@ std::string_view hello_nonce(std::string_view hello) {
   return hello.substr(kHelloNonceAt, SSL3_RANDOM_SIZE);
 }
 
+std::string_view hello_cookie(std::string_view hello) {
+  auto take_field = [rest = hello.substr(kHelloNonceAt + SSL3_RANDOM_SIZE)]() mutable {
+    if (rest.empty()) return rest;
+    const std::string_view field = rest.substr(1, static_cast<unsigned char>(rest.front()));
+    rest.remove_prefix(1 + field.size());
+    return field;
+  };
+  std::ignore = take_field();  // The session's id.
+  return take_field();
+}
+
 RecordId record_id(std::string_view packet) {
   const auto* bytes = reinterpret_cast<const unsigned char*>(packet.data());
   const std::uint64_t sequence = boost::endian::load_big_u48(bytes + 5);
@@ -72,26 +94,47 @@ RecordId record_id(std::string_view packet) {
 
 struct Dtls::Hooks {
   static Dtls& of(const SSL* ssl) { return *static_cast<Dtls*>(SSL_get_app_data(ssl)); }
-  static Call& call_of(BIO* bio) { return *static_cast<Call*>(BIO_get_data(bio)); }
+  static Dtls& of(BIO* bio) { return *static_cast<Dtls*>(BIO_get_data(bio)); }
 
   static int read(BIO* bio, char* buffer, int room) {
-    const std::string_view packet = std::exchange(call_of(bio).in, {});
+    const std::string_view packet = std::exchange(of(bio).call_.in, {});
     BIO_clear_retry_flags(bio);
-    if (!packet.empty()) return static_cast<int>(packet.copy(buffer, room));
-    BIO_set_retry_read(bio);
-    return -1;
+    if (packet.empty() || std::cmp_greater(packet.size(), room)) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    if (!of(bio).streams_) return static_cast<int>(packet.copy(buffer, room));
+    std::size_t size = packet.copy(buffer, DTLS1_RT_HEADER_LENGTH);
+    size += packet.copy(buffer + size, packet.size(), size + kStreamBytes);
+    set_record_length(buffer, size);
+    return static_cast<int>(size);
   }
 
   static int write(BIO* bio, const char* bytes, int size) {
-    if (std::string* out = call_of(bio).out) out->append(bytes, size);
+    std::string* const out = of(bio).call_.out;
+    if (out == nullptr) return size;
+    const std::size_t start = out->size();
+    const std::string_view record(bytes, size);
+    if (const std::optional<Streams>& streams = of(bio).streams_) {
+      const boost::endian::big_uint64_t stream = streams->own + record_id(record).sequence;
+      out->append(record.substr(0, DTLS1_RT_HEADER_LENGTH))
+          .append(reinterpret_cast<const char*>(stream.data()), kStreamBytes)
+          .append(record.substr(DTLS1_RT_HEADER_LENGTH));
+      set_record_length(&(*out)[start], out->size() - start);
+    } else {
+      out->append(record);
+    }
     return size;
   }
 
   static unsigned dialler_key(SSL* ssl, const char* hint, char* identity, unsigned identity_room,
                               unsigned char* key, unsigned /*key_room*/) {
     Dtls& self = of(ssl);
-    if (hint == nullptr || !check_name(hint)) return 0;
-    self.relay_name_ = hint;
+    std::uint32_t announced = 0;
+    std::istringstream(hint != nullptr ? hint : "") >> self.relay_name_ >> std::hex >> announced;
+    if (!check_name(self.relay_name_)) return 0;
+    if (!self.key_->claim.identity.site.empty() && !self.is_forward_secret()) return 0;
+    self.key_->advance_to(announced);
     identity[to_string(self.key_->claim).copy(identity, identity_room - 1)] = '\0';
     std::ranges::copy(self.key_->key, key);
     return self.key_->key.size();
@@ -117,9 +160,14 @@ struct Dtls::Hooks {
     return static_cast<int>(size == right.size() && CRYPTO_memcmp(cookie, right.data(), size) == 0);
   }
 
-  static int choose_protocol(SSL* /*ssl*/, const unsigned char** name, unsigned char* size,
+  // The suite has just been chosen. A peer of 505061d9 would take the whole hint for a name.
+  static int choose_protocol(SSL* ssl, const unsigned char** name, unsigned char* size,
                              const unsigned char* offered, unsigned offered_size,
                              void* /*unused*/) {
+    if (const Dtls& self = of(ssl); self.announced_ && self.is_forward_secret()) {
+      SSL_use_psk_identity_hint(
+          ssl, fmt::format("{} {:08x}", self.relay_name_, secret_id(*self.announced_)).c_str());
+    }
     const int found =
         SSL_select_next_proto(const_cast<unsigned char**>(name), size, kProtocols.data(),
                               kProtocols.size(), offered, offered_size);
@@ -142,7 +190,8 @@ struct Dtls::Hooks {
   static SSL_CTX* context() {
     static SSL_CTX* const shared = [] {
       SSL_CTX* made = SSL_CTX_new(DTLS_method());
-      const bool pinned = made != nullptr && SSL_CTX_set_cipher_list(made, kSuite) == 1 &&
+      const bool pinned = made != nullptr && SSL_CTX_set_cipher_list(made, kSuites) == 1 &&
+                          SSL_CTX_set1_groups_list(made, "X25519") == 1 &&
                           SSL_CTX_set_min_proto_version(made, DTLS1_2_VERSION) == 1 &&
                           SSL_CTX_set_max_proto_version(made, DTLS1_2_VERSION) == 1;
       assert(pinned);
@@ -165,7 +214,7 @@ struct Dtls::Hooks {
 Dtls::Dtls() : ssl_(SSL_new(Hooks::context())) {
   BIO* const bio = BIO_new(Hooks::packets());
   assert(ssl_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, &call_);
+  BIO_set_data(bio, this);
   SSL_set_bio(ssl_, bio, bio);
   SSL_set_app_data(ssl_, this);
   SSL_set_mtu(ssl_, kMaxPacketBytes);
@@ -189,9 +238,17 @@ std::unique_ptr<Dtls> Dtls::dial(const NodeKey& key, std::string& out) {
 
 std::unique_ptr<Dtls> Dtls::listen(const std::string& relay_name) {
   std::unique_ptr<Dtls> dtls(new Dtls);
+  dtls->relay_name_ = relay_name;
   SSL_use_psk_identity_hint(dtls->ssl_, relay_name.c_str());
   SSL_set_accept_state(dtls->ssl_);
   return dtls;
+}
+
+void Dtls::announce(const Secret& secret) { announced_ = secret; }
+
+bool Dtls::is_forward_secret() const {
+  const SSL_CIPHER* const suite = SSL_get_pending_cipher(ssl_);
+  return suite != nullptr && SSL_CIPHER_get_kx_nid(suite) == NID_kx_ecdhe_psk;
 }
 
 bool Dtls::take_hello(std::string_view hello, std::string_view cookie, std::string& out) {
@@ -217,7 +274,18 @@ bool Dtls::shake_hands() {
   const bool up = SSL_do_handshake(ssl_) == 1;
   // The queue of errors belongs to the thread, and would mislead its other users of OpenSSL.
   ERR_clear_error();
+  const bool is_relay = key_ == nullptr;
+  if (up && is_forward_secret()) streams_ = {stream_of(is_relay), stream_of(!is_relay)};
   return up;
+}
+
+std::uint64_t Dtls::stream_of(bool relay) const {
+  const std::string_view label = relay ? "EXPORTER-leash-relay" : "EXPORTER-leash-dialler";
+  boost::endian::big_uint64_t stream = 0;
+  const int done = SSL_export_keying_material(ssl_, stream.data(), kStreamBytes, label.data(),
+                                              label.size(), nullptr, 0, 0);
+  assert(done == 1);
+  return stream;
 }
 
 bool Dtls::agreed_on_protocol() const {
@@ -233,6 +301,7 @@ void Dtls::seal(std::string_view datagram, std::string& out) {
 }
 
 std::string_view Dtls::open(std::string_view packet, std::span<char> buffer) {
+  if (streams_ && record_id(packet).stream != streams_->peers) return {};
   call_ = {.in = packet};
   const int size = SSL_read(ssl_, buffer.data(), static_cast<int>(buffer.size()));
   if (size > 0) return {buffer.data(), static_cast<std::size_t>(size)};

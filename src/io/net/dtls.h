@@ -1,5 +1,6 @@
-// OpenSSL's DTLS 1.2 with a pre-shared key, on packets in memory. It has no timers: a handshake
-// that loses a packet is thrown away, because OpenSSL's own retries follow the wall clock.
+// OpenSSL's DTLS 1.2 with a pre-shared key and X25519, on packets in memory. It has no timers: a
+// handshake that loses a packet is thrown away, because OpenSSL's own retries follow the wall
+// clock.
 #pragma once
 
 #include <openssl/types.h>
@@ -34,6 +35,8 @@ PacketKind kind_of(std::string_view packet);
 
 // The same in each copy of one kHello, and in no other.
 std::string_view hello_nonce(std::string_view hello);
+// As OpenSSL will read it. Empty if there is none.
+std::string_view hello_cookie(std::string_view hello);
 // Whether both ends mark that handshake's packets. A relay keeps nothing before the cookie, and a
 // network may clear marks, so one bit of the nonce says it.
 inline bool is_expedited(std::string_view nonce) { return (nonce.back() & 1) != 0; }
@@ -44,7 +47,8 @@ inline bool is_operators(std::string_view nonce) { return (nonce.back() & 0xf0) 
 // What a kData packet says in the clear. It is proved only once the packet opens.
 struct RecordId {
   // The same in all packets that one end of a session sends, and random. DTLS 1.2 has no
-  // connection id, but OpenSSL counts its nonces up from a random start, in step with `sequence`.
+  // connection id, but OpenSSL counts GCM's nonces up from a random start, in step with `sequence`.
+  // ChaCha's records have no such field, so Dtls puts one in its place.
   std::uint64_t stream = 0;
   std::uint64_t sequence = 0;
 };
@@ -60,6 +64,9 @@ class Dtls {
   static std::unique_ptr<Dtls> listen(const std::string& relay_name);
   ~Dtls();
 
+  // For a hub's listener. Its greeting names the estate's newest secret, so that a dialler can
+  // choose among its spares.
+  void announce(const Secret& secret);
   // For a listener. If the hello carries `cookie`, it returns true and is spent on this dialler.
   // Otherwise it asks for the cookie, keeps nothing, and can take another's hello.
   bool take_hello(std::string_view hello, std::string_view cookie, std::string& out);
@@ -70,6 +77,10 @@ class Dtls {
 
   // For a dialler: the name in the greeting, which the session proves once it is up.
   [[nodiscard]] const std::string& relay_name() const { return relay_name_; }
+  // For a dialler, once it has been greeted.
+  [[nodiscard]] const Claim& claim() const { return key_->claim; }
+  // From the greeting on. False for a peer of 505061d9.
+  [[nodiscard]] bool is_forward_secret() const;
 
   // Once it is up. False for a peer whose release is too old to work with this one.
   [[nodiscard]] bool agreed_on_protocol() const;
@@ -90,11 +101,19 @@ class Dtls {
 
   Dtls();
   bool shake_hands();
+  [[nodiscard]] std::uint64_t stream_of(bool relay) const;
 
   SSL* ssl_;
   Call call_;
   std::unique_ptr<NodeKey> key_;
   std::string relay_name_;
+  std::optional<Secret> announced_;
+  // Once it is up, unless the records have their own.
+  struct Streams {
+    std::uint64_t own = 0;
+    std::uint64_t peers = 0;
+  };
+  std::optional<Streams> streams_;
 };
 
 }  // namespace leash::io

@@ -13,10 +13,27 @@ constexpr Duration kPatienceForAList = 3s;
 }  // namespace
 
 ListExchange::ListExchange(Endpoint& endpoint) : endpoint_(endpoint) {
-  if (const RelayKeys* relay = endpoint.relay_keys()) endpoint.heard.set_keyring(relay->keyring);
+  if (endpoint.relay_keys() != nullptr) on_keyrings();
+}
+
+void ListExchange::on_keyrings() {
+  endpoint_.heard.set_keyring(endpoint_.relay_keys()->keyring);
+  if (endpoint_.is_hub()) endpoint_.heard_of_estate.set_keyring(endpoint_.relay_keys()->estate);
+  note_estates_list();
+}
+
+void ListExchange::note_estates_list() {
+  if (!estate_note_) return;
+  estate_note_->write(secret_id(endpoint_.relay_keys()->estate.secrets.back()),
+                      endpoint_.heard_of_estate.latest());
 }
 
 void ListExchange::keep_beside(std::filesystem::path key_file, Warn warn) {
+  if (endpoint_.is_hub()) {
+    const std::string noted = estate_note_.emplace(key_file, std::move(warn)).read(0).sealed;
+    endpoint_.heard_of_estate.take(endpoint_.relay_keys()->estate, noted);
+    return;
+  }
   key_file_ = std::move(key_file);
   warn_ = std::move(warn);
   if (endpoint_.own_key().passes.empty()) carried("");
@@ -40,11 +57,13 @@ ListExchange::Carried& ListExchange::carried(const std::string& site) {
 std::unique_ptr<ListExchange::Party> ListExchange::join(const Session& session) {
   const wire::Role role = session.dialler.identity.role;
   if (role == wire::Role::kRobot || role == wire::Role::kOperator) return nullptr;
-  return std::make_unique<Party>();
+  return std::make_unique<Party>(Party{.site = session.peer.site});
 }
 
 std::string ListExchange::offer(Party& party, const Session& session) {
-  if (is_archive(session.peer) && !informed_) return {};
+  if (is_archive(session.peer) &&
+      !(session.peer.site.empty() ? informed_ : endpoint_.knows_estate()))
+    return {};
   return party.transfer.offer(endpoint_.now(), own_list(session));
 }
 
@@ -55,8 +74,8 @@ ListExchange::Outcome ListExchange::take(Party& party, const Session& session,
 }
 
 bool ListExchange::is_cleared(const Party& party) const {
-  return party.offered &&
-         (party.offered == party.cleared || endpoint_.heard.has_taken(*party.offered));
+  return party.offered && (party.offered == party.cleared ||
+                           endpoint_.heard_for(party.site).has_taken(*party.offered));
 }
 
 bool ListExchange::may_hear_operators() const {
@@ -64,7 +83,8 @@ bool ListExchange::may_hear_operators() const {
 }
 
 const WithdrawalList& ListExchange::own_list(const Session& session) {
-  return endpoint_.relay_keys() != nullptr ? endpoint_.heard.latest() : carried(session.site).list;
+  return endpoint_.relay_keys() != nullptr ? endpoint_.heard_for(session.peer.site).latest()
+                                           : carried(session.site).list;
 }
 
 ListExchange::Outcome ListExchange::take_as_server(Party& party, const Session& session,
@@ -84,16 +104,28 @@ ListExchange::Outcome ListExchange::take_as_server(Party& party, const Session& 
 ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& session,
                                                   std::string_view datagram) {
   const Instant now = endpoint_.now();
+  HeardWithdrawals& heard = endpoint_.heard_for(party.site);
   const bool server = session.peer.role == wire::Role::kServer;
   const auto wanted = [&](std::uint64_t id, std::uint64_t /*rank*/) {
     party.offered = id;
-    return !endpoint_.heard.has_taken(id);
+    return !heard.has_taken(id);
   };
   const std::size_t pieces = server ? 1 : kPiecesAtOnce;
   ListTransfer::Outcome got = party.transfer.take(datagram, own_list(session), pieces, wanted);
   const bool has_none = got.whole && got.whole->sealed.empty();
   const bool withdraws =
-      got.whole && endpoint_.heard.take(endpoint_.relay_keys()->keyring, got.whole->sealed);
+      got.whole && heard.take(endpoint_.keyring_for(session.peer.site), got.whole->sealed);
+  if (!session.peer.site.empty()) {
+    if (got.whole) note_estates_list();
+    if (!is_cleared(party)) return {std::move(got.replies), withdraws};
+    party.cleared = party.offered;
+    if (is_archive(session.peer)) {
+      got.replies.push_back(ListTransfer::receipt(*party.offered));
+    } else if (session.peer.name != endpoint_.relay_keys()->name) {
+      endpoint_.has_heard_a_hub = true;
+    }
+    return {std::move(got.replies), withdraws};
+  }
   if (withdraws) {
     has_met_newer_keyring_ |= !server;
     endpoint_.warnings.say(now,

@@ -26,6 +26,7 @@ class ListExchange {
     // The last that it offered and this relay had. A new keyring does not unlearn that.
     std::optional<std::uint64_t> cleared;
     Instant behind_since = kNever;
+    std::string site;  // The peer's, which tells the keyring that the link is under.
   };
   struct Outcome {
     std::vector<std::string> replies;
@@ -36,6 +37,9 @@ class ListExchange {
 
   // As SecureNetwork::keep_withdrawals_beside().
   void keep_beside(std::filesystem::path key_file, Warn warn);
+
+  // Call it whenever a relay's keyrings have changed.
+  void on_keyrings();
 
   // Null for the link of a robot or an operator, which take no part.
   static std::unique_ptr<Party> join(const Session& session);
@@ -60,6 +64,7 @@ class ListExchange {
   };
 
   Carried& carried(const std::string& site);
+  void note_estates_list();
   const WithdrawalList& own_list(const Session& session);
   Outcome take_as_server(Party& party, const Session& session, std::string_view datagram);
   Outcome take_as_relay(Party& party, const Session& session, std::string_view datagram);
@@ -69,6 +74,7 @@ class ListExchange {
   std::map<std::string, Carried> carried_;
   std::filesystem::path key_file_;  // Empty: no notes are kept.
   Warn warn_;
+  std::optional<WithdrawalNote> estate_note_;
   // A relay may have been restored together with the archive. So it vouches for its list to no
   // archive until it has had a server's.
   bool informed_ = false;

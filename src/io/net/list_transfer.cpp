@@ -38,6 +38,12 @@ bool ListTransfer::is_its(std::string_view datagram) { return datagram.starts_wi
 
 std::string ListTransfer::knock() { return tagged(piece_of({.sealed = "?"}, 0, 0)); }
 
+std::string ListTransfer::receipt(std::uint64_t id) {
+  ListPiece piece;
+  piece.set_taken(id);
+  return tagged(piece);
+}
+
 std::string ListTransfer::offer(Instant now, const WithdrawalList& own) {
   if (std::exchange(own_id_, own.id) != own.id) offer_gap_.clear();
   const bool first = offer_gap_.is_clear();
@@ -55,6 +61,10 @@ ListTransfer::Outcome ListTransfer::take(std::string_view datagram, const Withdr
   datagram.remove_prefix(kListTag.size());
   ListPiece piece;
   if (!piece.ParseFromArray(datagram.data(), static_cast<int>(datagram.size()))) return {};
+  if (piece.taken() != 0) {
+    has_receipt_ |= piece.taken() == own.id;
+    return {};
+  }
   if (piece.asks()) {
     if (piece.id() != own.id || piece.offset() >= own.sealed.size()) return {};
     const std::size_t end =

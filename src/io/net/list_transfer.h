@@ -30,6 +30,10 @@ class ListTransfer {
   // Offers a list that nobody has. A relay asks for that, and so has cause to offer its own.
   static std::string knock();
 
+  // Says that the peer's list has been taken.
+  static std::string receipt(std::uint64_t id);
+  [[nodiscard]] bool has_receipt() const { return has_receipt_; }
+
   // A datagram, if one is due. The first for each list has a piece, which is the whole of most
   // lists. An empty list says that the holder has none.
   std::string offer(Instant now, const WithdrawalList& own);
@@ -43,6 +47,7 @@ class ListTransfer {
   std::uint64_t own_id_ = 0;
   std::uint64_t coming_id_ = 0;
   bool peer_agreed_ = false;
+  bool has_receipt_ = false;
   std::string coming_;
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory_resource>
 #include <set>
+#include <tuple>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -63,11 +64,17 @@ class SecureNetwork::Links final : public wire::Sessions {
 
   void set_credentials(Credentials credentials, Duration within) {
     assert(credentials.index() == endpoint_.credentials.index());
+    // Its note may be lost, or not yet written.
+    if (auto* key = std::get_if<NodeKey>(&credentials))
+      key->advance_to(endpoint_.own_key().claim.secret_id);
     endpoint_.credentials = std::move(credentials);
-    const RelayKeys* relay = endpoint_.relay_keys();
-    if (relay == nullptr) return renewal_.begin(within);
-    endpoint_.heard.set_keyring(relay->keyring);
+    if (endpoint_.relay_keys() == nullptr) return renewal_.begin(within);
+    lists_.on_keyrings();
     end_refused_links();
+  }
+
+  void on_spare_taken(std::function<void(const NodeKey&)> listener) {
+    on_spare_taken_ = std::move(listener);
   }
 
   wire::Bundles& bundles() { return bundles_; }
@@ -138,7 +145,7 @@ class SecureNetwork::Links final : public wire::Sessions {
     if (found == links_.end()) return;
     Link& link = found->second;
     unlist(by_address_, link.address, link);
-    unlist(accepted_, {link.peer.role, link.peer.name}, link);
+    unlist(accepted_, name_of(link), link);
     if (const auto entry = by_stream_.find(link.newest.stream);
         entry != by_stream_.end() && entry->second == &link) {
       by_stream_.erase(entry);
@@ -171,6 +178,11 @@ class SecureNetwork::Links final : public wire::Sessions {
     return link != nullptr && link->lists && lists_.is_cleared(*link->lists);
   }
 
+  bool has_told(LinkId id) {
+    const Link* const link = find(id);
+    return link != nullptr && link->lists && link->lists->transfer.has_receipt();
+  }
+
   std::string key_at(LinkId id) {
     const Link* const link = find(id);
     return link == nullptr ? "" : to_string(link->dialler);
@@ -200,7 +212,10 @@ class SecureNetwork::Links final : public wire::Sessions {
     wire::Resequencer order;
     std::unique_ptr<ListExchange::Party> lists;
   };
-  using NodeName = std::pair<wire::Role, std::string>;
+  using NodeName = std::tuple<wire::Role, std::string, std::string>;
+  static NodeName name_of(const Link& link) {
+    return {link.peer.role, link.peer.name, link.peer.site};
+  }
 
   template <typename Index>
   static void unlist(Index& index, const typename Index::key_type& key, Link& link) {
@@ -287,6 +302,11 @@ class SecureNetwork::Links final : public wire::Sessions {
 
   void on_dialled(LinkId id, Session session) {
     if (is_too_old(session)) return;
+    if (auto* key = std::get_if<NodeKey>(&endpoint_.credentials);
+        key != nullptr && key->advance_to(session.dialler.secret_id)) {
+      renewal_.begin(kRenewalTakes);
+      if (on_spare_taken_) on_spare_taken_(*key);
+    }
     // The keys may have changed on the way.
     if (!endpoint_.goes_by(session.dialler)) return dialler_.try_again(id);
     if (endpoint_.relay_keys() == nullptr) renewal_.on_key_taken(session.dialler);
@@ -304,7 +324,7 @@ class SecureNetwork::Links final : public wire::Sessions {
   void on_accepted(Session session) {
     if (is_too_old(session)) return;
     Link& link = add(new_id(), std::move(session));
-    std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
+    std::vector<Link*>& same_node = accepted_[name_of(link)];
     same_node.push_back(&link);
     if (std::cmp_greater(std::ranges::count(same_node, false, &Link::up), most_unused(link.peer))) {
       close_session((*std::ranges::find(same_node, false, &Link::up))->id);
@@ -338,7 +358,7 @@ class SecureNetwork::Links final : public wire::Sessions {
 
   // The link that the same node has up, if any.
   Link* namesake_of(const Link& link) {
-    const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
+    const std::vector<Link*>& same_node = accepted_.at(name_of(link));
     const auto found = std::ranges::find_if(
         same_node, [](const Link* one) { return one->up && one->joined == nullptr; });
     return found != same_node.end() ? *found : nullptr;
@@ -488,6 +508,7 @@ class SecureNetwork::Links final : public wire::Sessions {
   ListExchange lists_{endpoint_};
   HeardKeys heard_keys_{endpoint_.now()};
   std::unique_ptr<Acceptor> acceptor_;
+  std::function<void(const NodeKey&)> on_spare_taken_;
   wire::Node* node_ = nullptr;
   std::underlying_type_t<LinkId> last_id_ = 0;
   std::pmr::unsynchronized_pool_resource side_by_side_;  // So that look-ups touch few pages.
@@ -519,6 +540,10 @@ std::uint32_t SecureNetwork::proven_generation() const {
 void SecureNetwork::on_proven(OnProven listener) {
   links_->renewal().on_proven(std::move(listener));
 }
+void SecureNetwork::on_spare_taken(std::function<void(const NodeKey&)> listener) {
+  links_->on_spare_taken(std::move(listener));
+}
+bool SecureNetwork::has_told(LinkId link) const { return links_->has_told(link); }
 void SecureNetwork::keep_withdrawals_beside(std::filesystem::path key_file, Warn warn) {
   links_->lists().keep_beside(std::move(key_file), std::move(warn));
 }

@@ -21,6 +21,8 @@ class KeysReport;
 struct RelayKeys {
   std::string name;
   Keyring keyring;
+  Keyring estate;            // It has no secrets, unless the relay is a hub.
+  bool is_only_hub = false;  // Any other may have been restored, and so waits for another's list.
 };
 
 // An archive holds the keyring, so it dials as a relay does, under a name that begins so.
@@ -55,6 +57,8 @@ class SecureNetwork final : public wire::Network {
   // A session that has carried no datagram by then is forgotten: its dialler has given it up.
   static constexpr Duration kUnusedSessionLife = 5s;
 
+  static constexpr Duration kRenewalTakes = 30s;
+
   // `loop` and `socket` must outlive it. `warn` is told of such things as a wrong key.
   SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn);
   ~SecureNetwork() override;
@@ -68,19 +72,23 @@ class SecureNetwork final : public wire::Network {
   // Links that a new keyring refuses end at once. Links under a node's old key end one by one, each
   // when its relay has shown that it takes the new key. If any relay takes it, all have ended
   // `within` that time. Both come as on_link_down.
-  void set_credentials(Credentials credentials, Duration within = 30s);
+  void set_credentials(Credentials credentials, Duration within = kRenewalTakes);
 
   // Of the newest key of this node that a relay has taken. Any thread may ask.
   [[nodiscard]] std::uint32_t proven_generation() const;
   // It is told whenever that rises.
   using OnProven = std::function<void(const wire::Identity&)>;
   void on_proven(OnProven listener);
-  // A server goes on from the list that is noted there, and notes each later one. Call this before
-  // the loop runs. `warn` is called on other threads too.
+  // It is told whenever a hub has proved to have a later secret, and the key has gone on to that.
+  void on_spare_taken(std::function<void(const NodeKey&)> listener);
+  // A server goes on from the list that is noted there, and notes each later one. So does a hub,
+  // with its estate's. Call this before the loop runs. `warn` is called on other threads too.
   void keep_withdrawals_beside(std::filesystem::path key_file, Warn warn);
 
   // For a holder of the keyring. Refuses a key that another's keyring has withdrawn.
   [[nodiscard]] Result<> check_not_withdrawn(const Claim& claim) const;
+  // For a holder of an estate's keyring. The hub at that link has said that it has this one's list.
+  [[nodiscard]] bool has_told(LinkId link) const;
   // With which robots and servers have come to this relay.
   [[nodiscard]] KeysReport heard_keys() const;
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/try.h"
 #include "io/net/dtls.h"
 #include "io/net/names.h"
 #include "io/net/secure_network.h"
@@ -19,21 +20,43 @@ struct Endpoint {
   NetworkStats stats;
   Names names{loop.clock()};
   HeardWithdrawals heard;
+  HeardWithdrawals heard_of_estate;  // On a hub.
+  bool has_heard_a_hub = false;      // Its list.
 
   [[nodiscard]] Instant now() const { return loop.clock().now(); }
   // Null on a robot or a server.
   [[nodiscard]] const RelayKeys* relay_keys() const { return std::get_if<RelayKeys>(&credentials); }
+  [[nodiscard]] bool is_hub() const {
+    return relay_keys() != nullptr && relay_keys()->estate.is_estate();
+  }
+  // For a relay. `site` is as in wire::Identity.
+  [[nodiscard]] const Keyring& keyring_for(const std::string& site) const {
+    return is_hub() && !site.empty() ? relay_keys()->estate : relay_keys()->keyring;
+  }
+  HeardWithdrawals& heard_for(const std::string& site) {
+    return is_hub() && !site.empty() ? heard_of_estate : heard;
+  }
+  [[nodiscard]] bool knows_estate() const { return has_heard_a_hub || relay_keys()->is_only_hub; }
   // For a relay. The secret behind a claim, or why it is refused.
-  [[nodiscard]] Result<Secret> admit(const Claim& claim) const {
-    return io::admit(relay_keys()->keyring, claim).and_then([&](const Secret& secret) {
-      return heard.check(claim).map([&] { return secret; });
-    });
+  [[nodiscard]] Result<Secret> admit(const Claim& claim) {
+    const wire::Identity& node = claim.identity;
+    const Secret secret = TRY(io::admit(keyring_for(node.site), claim));
+    TRY(heard_for(node.site).check(claim));
+    if (!is_hub() || node.role == wire::Role::kRelay) return secret;
+    if (node.site.empty() && node.name.find('/') != std::string::npos)
+      return fail("on a hub, only customers' nodes have a slash in their names");
+    if (!node.site.empty() && !knows_estate()) {
+      return fail(
+          "this hub has yet to hear from another which keys are revoked. Start another, or if "
+          "there is none, write catch_up = \"alone\"");
+    }
+    return secret;
   }
 
   // For a robot or a server.
   [[nodiscard]] const NodeKey& own_key() const { return std::get<NodeKey>(credentials); }
   // Whether a link that was dialled with that key may still live.
-  [[nodiscard]] bool goes_by(const Claim& dialler) const {
+  [[nodiscard]] bool goes_by(const Claim& dialler) {
     if (relay_keys() != nullptr) return admit(dialler).has_value();
     return to_string(dialler) ==
            to_string(own_key().at(own_key().site_of(dialler.secret_id)).claim);

@@ -26,6 +26,8 @@ struct Parts {
         std::function<void(Instant, RobotLink&)> tell)
       : options(std::move(given)),
         mesh(options.name, options.address, options.http, options.relays, network, seed),
+        hubs(options.name, options.address, options.http, options.hubs, network, seed,
+             wire::kEstate),
         fleet(network),
         pool(network),
         scheduler(fleet, pool, counts, options.max_wait, options.ride, seed, std::move(tell)),
@@ -35,6 +37,7 @@ struct Parts {
   Options options;
   Counts counts;
   Mesh mesh;
+  Mesh hubs;  // Of the whole estate, under its keyring. It has no links unless this is a hub.
   Fleet fleet;
   Pool pool;
   Scheduler scheduler;

@@ -28,4 +28,10 @@ bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message)
   }
 }
 
+bool RelayHandler::on_hubs_message(Instant now, LinkId link, const wire::Envelope& message) {
+  if (message.has_hello()) parts_.hubs.on_hello(now, link, message.hello());
+  if (message.has_directory()) parts_.hubs.on_directory(message.directory());
+  return message.has_hello() || message.has_directory();
+}
+
 }  // namespace leash::relay

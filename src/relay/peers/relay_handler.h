@@ -11,6 +11,7 @@ class RelayHandler {
 
   // False if it is no message of a relay.
   bool on_message(Instant now, LinkId link, wire::Envelope& message);
+  bool on_hubs_message(Instant now, LinkId link, const wire::Envelope& message);
 
  private:
   Parts& parts_;

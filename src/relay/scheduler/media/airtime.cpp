@@ -54,6 +54,7 @@ constexpr double kTrialAir = 0.06;
 // A relay takes no greeting of over 2,048 bytes, so each names only the next few cells.
 constexpr std::size_t kCensusBytes = 900;
 constexpr std::size_t kBytesForACell = 14;
+constexpr std::size_t kBytesForASite = 9;
 constexpr Duration kNextCellsAfter = 400ms;
 constexpr Duration kWantLasts = 5s;
 // Denser strides gain little, and make every frame queue longer. They leave this share alone,
@@ -196,10 +197,12 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
   air.line = &line_;
   const bool named = !radio.cell().empty();
   if (air.cell == nullptr) {
-    std::shared_ptr<RadioCell>& cell = cells_[radio.cell()];
+    std::shared_ptr<RadioCell>& cell = cells_[{robot.site, radio.cell()}];
     if (cell == nullptr) {
       cell = std::make_shared<RadioCell>(
-          RadioCell{radio.cell(), static_cast<std::uint32_t>(stable_hash(radio.cell())),
+          RadioCell{radio.cell(),
+                    {robot.site.empty() ? 0 : stable_hash(robot.site),
+                     static_cast<std::uint32_t>(stable_hash(radio.cell()))},
                     named && radio.kbit_s() > 0 ? Resource(kUsualCapacity) : Resource()});
     }
     air.cell = cell;
@@ -287,28 +290,30 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
 
 void Airtime::describe(Instant now, wire::Census& census) const {
   std::vector<const RadioCell*> wanted;
+  std::size_t bytes = kBytesForACell;
   for (const auto& [name, cell] : cells_) {
-    if (!name.empty() && cell->wanted > 0) wanted.push_back(cell.get());
+    if (!cell->name.empty() && cell->wanted > 0) wanted.push_back(cell.get());
+    if (cell->hash.first != 0) bytes = kBytesForACell + kBytesForASite;
   }
-  const std::size_t most =
-      std::min(wanted.size(),
-               (kCensusBytes - std::min(kCensusBytes, census.ByteSizeLong())) / kBytesForACell);
+  const std::size_t most = std::min(
+      wanted.size(), (kCensusBytes - std::min(kCensusBytes, census.ByteSizeLong())) / bytes);
   const auto round = static_cast<std::size_t>(now.time_since_epoch() / kNextCellsAfter);
   for (std::size_t i = 0; i < most; ++i) {
     const RadioCell& cell = *wanted[(round * most + i) % wanted.size()];
     wire::Census::Air& air = *census.add_air();
-    air.set_cell(cell.hash);
+    air.set_site(cell.hash.first);
+    air.set_cell(cell.hash.second);
     air.set_wanted(static_cast<float>(cell.wanted + cell.heartbeats));
   }
 }
 
 void Airtime::share_with(Instant now,
                          const std::map<std::string_view, const wire::Census*>& others) {
-  std::unordered_map<std::uint32_t, RadioCell*> by_hash;
+  std::map<decltype(RadioCell::hash), RadioCell*> by_hash;
   for (const auto& [name, cell] : cells_) by_hash[cell->hash] = cell.get();
   for (const auto& [relay, census] : others) {
     for (const wire::Census::Air& air : census->air()) {
-      const auto cell = by_hash.find(air.cell());
+      const auto cell = by_hash.find({air.site(), air.cell()});
       if (cell == by_hash.end() || !(air.wanted() > 0)) continue;
       cell->second->wanted_elsewhere[std::string(relay)] = {now, air.wanted()};
     }

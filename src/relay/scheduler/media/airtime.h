@@ -39,7 +39,7 @@ std::array<Crossing, 2> crossings_of(const RobotLink& robot);
 
 struct RadioCell {
   std::string name;
-  std::uint32_t hash = 0;
+  std::pair<std::uint64_t, std::uint32_t> hash;  // As in Census::Air: its site's, and its name's.
   Resource air;
   Calendar calendar;
   double next_trial_s = -HUGE_VAL;
@@ -86,7 +86,8 @@ class Airtime {
   static void stagger(Instant now, RobotLink& robot);
 
  private:
-  std::map<std::string, std::shared_ptr<RadioCell>, std::less<>> cells_;
+  // By customer's site, and name.
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<RadioCell>> cells_;
   Resource line_;  // In Mbit/s.
   Lack line_lack_;
   double far_frame_mbit_ = 0;
