@@ -83,7 +83,9 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | note | status |
 | --- | --- |
 | [A keyring cut short](keyrings.md) | current |
+| [Forward secrecy, and what a flood of handshakes may cost](forward-secrecy.md) | current |
 | [Keys fail closed after a restore](keys-fail-closed.md) | current |
+| [Keys for 2,000 customers, on hubs that are never told of them](estate-keys.md) | current |
 | [Keys for sites](site-keys.md) | current |
 
 ## Lab
