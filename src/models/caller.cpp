@@ -181,6 +181,7 @@ Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> r
       members.empty() ? Reply() : ask(members, timeout, budget ? std::max(*budget, 1us) : 0us);
   if (!reply) return tl::unexpected(reply.error());
   held_ = reply->held;
+  served_ = reply->served;
   server::ModelOutputs outputs;
   std::size_t place = 0;
   for (const Result<Tensors>& row : inputs) {

@@ -43,6 +43,7 @@ class Caller {
                                       std::optional<Duration> budget = {});
   // As in Reply, of the last answer.
   [[nodiscard]] Duration held() const { return held_; }
+  [[nodiscard]] Duration served() const { return served_; }
 
  private:
   [[nodiscard]] Tensors join(std::span<const Tensors* const> rows, bool with_id) const;
@@ -62,6 +63,7 @@ class Caller {
   bool was_busy_ = false;
   Duration patience_{};
   Duration held_{};
+  Duration served_{};
 };
 
 }  // namespace leash::models

@@ -21,7 +21,8 @@ struct Reply {
   Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
   std::string version;      // Empty if the model reports none.
   server::Failure::Kind failure = server::Failure::kFault;
-  Duration held{};             // Since the model gave it.
+  Duration held{};    // Since the model gave it.
+  Duration served{};  // It says that it had the whole request for so long. Zero: it does not say.
   bool names_version = false;  // Otherwise `version` is from the connection's metadata.
   bool names_request = false;
   std::string model;  // As a KServe reply names it.

@@ -102,7 +102,7 @@ class Model {
 
   // Starts warming up. Called once, before anything else.
   virtual void open(Instant now, ModelListener& listener) = 0;
-  // The server never runs more calls at once than it has slots.
+  // The server never runs more calls at once than it has slots, but for the one of lead().
   virtual void start(Instant now, const ModelCall& call) = 0;
   // A call that waits for its slot has this row, so work that needs no slot may begin. The row may
   // never come.
@@ -121,6 +121,9 @@ class Model {
   [[nodiscard]] virtual Sensors sensors() const { return {}; }
   // How many calls the model says that it runs at once. Zero: it does not say.
   [[nodiscard]] virtual int stated_width() { return 0; }
+  // How much of a call's time passes outside the model, on the way there and back. If that is not
+  // zero, a lone slot takes its next call so long before the last ends, and the model queues it.
+  [[nodiscard]] virtual Duration lead() const { return {}; }
 };
 
 }  // namespace leash::server

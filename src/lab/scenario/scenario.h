@@ -123,6 +123,7 @@ struct ServerGroup {
   int runs_at_once = 0;             // Further calls wait their turn. 0: as many as it is given.
   int dynamic_batch = 1;   // The model itself merges waiting calls, up to this many frames.
   Duration queue_delay{};  // How long it waits for that many.
+  Duration way{};          // Added to each call, while the fake model is free for the next.
   std::string model_version = "fake-1";
   bool names_loads = true;
   Unnamed cannot_name;  // As in a server's config. It has the load if !names_loads.

@@ -55,6 +55,7 @@ Result<Adapters> adapters_for(const Scenario& scenario, NodeIndex server, io::Lo
                         .version = group.model_version,
                         .cannot_name = group.cannot_name,
                         .max_batch = static_cast<std::size_t>(group.batch)};
+  if (const NodeIndex gpus = scenario.pod_of(server).size(); gpus > 1) config.pod.assign(gpus, any);
   config.goal.ignore = true;  // The instruction names the goal.
   if (is_fake && group.cancel_step > 0s) config.budget.name = kBudgetName;
   if (group.adapter != Adapter::kBuiltin && !scenario.robots.empty()) {

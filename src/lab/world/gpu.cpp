@@ -28,6 +28,7 @@ void Gpu::load() {
   const auto fake = std::make_shared<FakeModel>(scenario_, gpu_, seed);
   model_ = fake;
   fake_ = fake.get();
+  way_ = scenario_.server_group(gpu_).way;
 }
 
 Gpu::State Gpu::state_at(Duration time) const {
@@ -75,8 +76,25 @@ void Gpu::await_answer(Instant now, server::CallId call, std::size_t rows) {
   if (is_silent()) gives_up_at_ = std::min(gives_up_at_, serving_ ? now + kSilence : now);
 }
 
+Duration Gpu::lead() const {
+  return scenario_.pod_of(gpu_).size() > 1 ? way_ + model_->lead() : 0s;
+}
+
+Instant Gpu::next_reply() const {
+  return replies_.empty() || state_ == State::kPaused ? kNever : replies_.front().arrives;
+}
+
+void Gpu::deliver_replies(Instant now) {
+  while (next_reply() <= now) {
+    Reply reply = std::move(replies_.front());
+    replies_.pop_front();
+    if (is_silent() || rows_.erase(reply.call) == 0) continue;
+    listener_->on_model_done(now, reply.call, std::move(reply.outputs));
+  }
+}
+
 Instant Gpu::next_timer() const {
-  return std::min({gives_up_at_, fake_ != nullptr ? fake_->next_timer() : kNever,
+  return std::min({gives_up_at_, next_reply(), fake_ != nullptr ? fake_->next_timer() : kNever,
                    changes_.empty() ? kNever : clock_.read(changes_.front())});
 }
 
@@ -88,6 +106,7 @@ void Gpu::on_timer(Instant now) {
   }
   if (gives_up_at_ <= now) hang_up(now);
   if (fake_ != nullptr) fake_->on_timer(now);
+  deliver_replies(now);
   on_timer_moved_();
 }
 
@@ -103,9 +122,7 @@ void Gpu::enter(Instant now, State state) {
     return;
   }
   gives_up_at_ = kNever;
-  for (auto& [call, outputs] : std::exchange(held_, {})) {
-    on_model_done(now, call, std::move(outputs));
-  }
+  deliver_replies(now);
   if (state == State::kDraining) return;
   if (std::exchange(ended_, false)) {
     hang_up(now);
@@ -146,11 +163,8 @@ void Gpu::on_model_lost(Instant now) {
 }
 
 void Gpu::on_model_done(Instant now, server::CallId call, server::ModelOutputs outputs) {
-  if (state_ == State::kPaused) {
-    held_.emplace_back(call, std::move(outputs));
-  } else if (!is_silent() && rows_.erase(call) > 0) {
-    listener_->on_model_done(now, call, std::move(outputs));
-  }
+  replies_.push_back({now + way_, call, std::move(outputs)});
+  deliver_replies(now);
 }
 
 void Gpu::on_model_replied(Instant at, server::CallId call) {

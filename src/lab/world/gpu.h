@@ -8,8 +8,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "lab/scenario/scenario.h"
 #include "lab/world/fake_model.h"
@@ -41,6 +41,7 @@ class Gpu final : public server::Model, private server::ModelListener {
   }
   [[nodiscard]] server::TaskInputs task_inputs() const override { return model_->task_inputs(); }
   int stated_width() override { return model_->stated_width(); }
+  [[nodiscard]] Duration lead() const override;
 
   // For whoever drives the model, never for the server.
   [[nodiscard]] Instant next_timer() const;
@@ -50,11 +51,19 @@ class Gpu final : public server::Model, private server::ModelListener {
   // The later of two that are in force holds.
   enum class State : std::uint8_t { kWell, kDraining, kPaused, kUnpowered, kKilled };
 
+  struct Reply {
+    Instant arrives;
+    server::CallId call;
+    server::ModelOutputs outputs;
+  };
+
   [[nodiscard]] State state_at(Duration time) const;
   [[nodiscard]] bool is_silent() const { return state_ >= State::kPaused; }
   void load();
   void enter(Instant now, State state);
   void await_answer(Instant now, server::CallId call, std::size_t rows);
+  [[nodiscard]] Instant next_reply() const;
+  void deliver_replies(Instant now);
   void leave(Instant now);
   void hang_up(Instant now);
 
@@ -74,13 +83,14 @@ class Gpu final : public server::Model, private server::ModelListener {
 
   std::shared_ptr<server::Model> model_;
   FakeModel* fake_ = nullptr;  // The same, if it is one.
+  Duration way_{};
   State state_ = State::kWell;
   bool ended_ = false;                  // The model's process has, so it returns as a new load.
   std::optional<std::string> version_;  // While the model itself is ready.
   bool serving_ = false;                // As the listener last heard, with the version below.
   std::string told_;
   std::map<server::CallId, std::size_t> rows_;  // Of each call that is under way.
-  std::vector<std::pair<server::CallId, server::ModelOutputs>> held_;  // By a pause.
+  std::deque<Reply> replies_;                   // On their way, or held by a pause.
   Instant gives_up_at_ = kNever;
 };
 

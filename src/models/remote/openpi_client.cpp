@@ -11,6 +11,7 @@
 #include <future>
 #include <thread>
 
+#include "base/time.h"
 #include "base/try.h"
 #include "models/client.h"
 #include "models/formats/openpi_format.h"
@@ -322,6 +323,11 @@ class OpenpiClient final : public Client {
     }
     const Result<std::string> version = label_in(*reply.outputs, "model_version");
     if (!version) return {tl::unexpected(version.error())};
+    const auto served = find_tensor(*reply.outputs, "served_ms").and_then([](const Tensor* ms) {
+      return numbers_of(*ms);
+    });
+    if (served && served->size() == 1 && served->front() > 0)
+      reply.served = from_seconds(std::min(served->front() / 1e3, 3600.0));
     reply.version = *version;
     reply.names_version = !version->empty();
     return reply;

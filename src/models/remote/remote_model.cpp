@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/fading_mean.h"
 #include "models/inputs/inputs.h"
 #include "models/models.h"
 #include "models/remote/slot.h"
@@ -17,6 +18,9 @@ constexpr Duration kCheckIfIdle = 10s;
 constexpr Duration kCheckIfInDoubt = 1s;
 // A version that has just changed may well be rolled back.
 constexpr Duration kNewVersionSettles = 1min;
+constexpr Duration kLeastWay = 500us;
+constexpr Duration kLongestWay = 100ms;
+constexpr int kCallsInWay = 16;
 constexpr server::CallId kOwnCheck{std::uint64_t{1} << 63};
 
 // Triton, told to stop, refuses new connections, serves on over the old ones, and waits for them to
@@ -50,20 +54,7 @@ class RemoteModel final : public server::Model {
 
   void open(Instant, server::ModelListener& listener) override {
     listener_ = &listener;
-    for (std::size_t slot = 0; slot < states_.size(); ++slot) {
-      const auto ready = [this, slot](const std::string& version) {
-        post([=, this] { on_ready(slot, version); });
-      };
-      const auto lost = [this, slot](const Error& why) { post([=, this] { on_lost(slot, why); }); };
-      const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs,
-                                     Duration held) {
-        post([=, this] {
-          if (held > 0us) listener_->on_model_replied(loop_.clock().now() - held, call);
-          on_done({call, outputs}, states_[slot] != State::kReady);
-        });
-      };
-      slots_.emplace_back(config_, echoes_, *early_, scout_, Slot::Events{ready, lost, done});
-    }
+    while (slots_.size() < states_.size()) add_slot();
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
       watch_for_refusal(config_, stop, [this] { std::ranges::for_each(slots_, &Slot::reconnect); });
@@ -124,6 +115,11 @@ class RemoteModel final : public server::Model {
     return sample_observation(config_, number);
   }
 
+  [[nodiscard]] Duration lead() const override {
+    const bool has_spare = !config_.pod.empty() && count(State::kReady) > 1;
+    return has_spare && way_.get() >= kLeastWay ? way_.get() : 0us;
+  }
+
   int stated_width() override {
     int all = 0;
     for (const auto& [id, use] : replicas()) {
@@ -139,6 +135,28 @@ class RemoteModel final : public server::Model {
     int connections = 0;
     int busy = 0;
   };
+
+  void add_slot() {
+    const std::size_t slot = slots_.size();
+    const auto ready = [this, slot](const std::string& version) {
+      post([=, this] { on_ready(slot, version); });
+    };
+    const auto lost = [this, slot](const Error& why) { post([=, this] { on_lost(slot, why); }); };
+    const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs,
+                                   Duration held) {
+      post([=, this] {
+        if (held > 0us) listener_->on_model_replied(loop_.clock().now() - held, call);
+        note_way(slot);
+        on_done({call, outputs}, states_[slot] != State::kReady);
+      });
+    };
+    slots_.emplace_back(config_, echoes_, *early_, scout_, Slot::Events{ready, lost, done});
+  }
+
+  void note_way(std::size_t slot) {
+    if (const std::optional state = slots_[slot].state())
+      way_.add(std::min(state->way, kLongestWay), kCallsInWay);
+  }
 
   // The slots may have reached several, behind one address.
   std::map<std::string, Use> replicas() {
@@ -205,6 +223,11 @@ class RemoteModel final : public server::Model {
   void on_ready(std::size_t slot, const std::string& version) {
     if (count(State::kReady) == 0) std::ranges::fill(states_, State::kAwaited);
     states_[slot] = State::kReady;
+    // For calls that go ahead. A model that states its width queues those beyond it.
+    if (!config_.pod.empty() && slots_.size() == 1 && stated_width() > 0) {
+      states_.push_back(State::kAwaited);
+      add_slot();
+    }
     on_answer();
     review(version);
     release_held(1);
@@ -309,6 +332,7 @@ class RemoteModel final : public server::Model {
   io::Timer silence_{loop_,
                      [this] { on_no_answer("it has answered nothing for model.timeout_s"); }};
   io::Timer recheck_{loop_, [this] { recheck(); }};
+  FadingMean<Duration> way_;  // Of a call, outside the model.
   Echoes echoes_;
   const std::shared_ptr<EarlyInputs> early_;
   const std::string who_ = config_.pod.empty() ? "" : config_.url.text() + ": ";  // For the log.

@@ -1,6 +1,7 @@
 #include "models/remote/slot.h"
 
 #include "base/try.h"
+#include "io/clock.h"
 #include "models/inputs/inputs.h"
 
 namespace leash::models {
@@ -50,7 +51,7 @@ void Slot::reconnect() {
 std::optional<Slot::State> Slot::state() {
   const std::scoped_lock lock(mutex_);
   if (!connected_) return std::nullopt;
-  return State{replica_, call_.has_value()};
+  return State{replica_, call_.has_value(), way_};
 }
 
 void Slot::run(const std::stop_token& stop) {
@@ -108,9 +109,15 @@ Result<> Slot::serve(Client& client, Caller& caller, const std::stop_source& att
 
 Result<> Slot::make_call(Caller& caller) {
   if (call_->is_check) call_->rows = {sample_observation(config_)};
+  const Instant began = io::system_clock().now();
   const server::ModelOutputs outputs =
       TRY(caller.answer(call_->rows, call_->timeout, call_->budget));
   if (call_->is_check && !outputs.front()) return tl::unexpected<Error>(outputs.front().error());
+  {
+    const std::scoped_lock lock(mutex_);
+    const Duration way = io::system_clock().now() - began - caller.served();
+    way_ = caller.served() > 0us ? std::max(way, 0us) : 0us;
+  }
   finish(outputs, caller.held());
   return {};
 }

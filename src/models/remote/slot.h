@@ -36,6 +36,7 @@ class Slot {
   struct State {
     Replica replica;
     bool is_busy = false;
+    Duration way{};  // What its last call took outside the model. Zero: the model does not say.
   };
   // None while it is not connected.
   std::optional<State> state();
@@ -65,6 +66,7 @@ class Slot {
   std::condition_variable_any called_;
   bool connected_ = false;
   Replica replica_;
+  Duration way_{};
   bool must_reconnect_ = false;
   std::optional<Call> call_;  // Once it is set, only the slot's thread touches what it holds.
   std::jthread thread_;

@@ -125,7 +125,7 @@ class ServedModel:
                                                      "needs_request_rows": True,
                                                      "replica_id": replica}))
                 async for request in connection:
-                    calls.put(call := _Call(request, Future()))
+                    calls.put(call := _Call(request, time.monotonic(), Future()))
                     await connection.send(await asyncio.wrap_future(call.reply))
 
         # Linux gives a container's first process no default action for a signal.
@@ -147,7 +147,10 @@ class ServedModel:
             if not call.reply.set_running_or_notify_cancel():
                 continue
             try:
-                reply = msgpack.packb(self._answer(call.request, replica), default=_pack_array)
+                answer = self._answer(call.request, replica)
+                # From this a pod learns how far ahead to send its next call.
+                answer["served_ms"] = 1e3 * (time.monotonic() - call.came)
+                reply = msgpack.packb(answer, default=_pack_array)
             except (KeyboardInterrupt, SystemExit):
                 raise
             except BaseException:  # asyncio's CancelledError is no Exception.
@@ -206,6 +209,7 @@ class _Load:
 @dataclass(frozen=True)
 class _Call:
     request: bytes
+    came: float
     reply: Future[bytes]
 
 
