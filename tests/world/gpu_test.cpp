@@ -14,11 +14,11 @@ using testing::ElementsAre;
 // back. A call takes 100 ms.
 class Hearer final : private server::ModelListener {
  public:
-  explicit Hearer(const std::string& faults)
+  explicit Hearer(const std::string& faults, std::string_view keys = "")
       : scenario_(parse_scenario(fmt::format("faults = [{}]\n[servers]\ncount = 2\npod = 2\n"
                                              "batch = 2\nmedian_ms = 100\nsigma = 0\n"
-                                             "tail_share = 0\nclock_drift_ppm = 0",
-                                             faults))
+                                             "tail_share = 0\nclock_drift_ppm = 0\n{}",
+                                             faults, keys))
                       .value()) {
     frame_.set_instruction(instruction_for(1, {5, 0}));
     frame_.mutable_state()->Resize(5, 0);
@@ -90,6 +90,10 @@ TEST(Gpu, ThatIsPausedIsSilentUntilItIsGivenUp) {
 TEST(Gpu, ThatLosesPowerNeverAnswersItsCall) {
   EXPECT_THAT(heard_under("power_loss", 2),
               ElementsAre("0 ready", "3 lost", "3 failed", "3 ready", "3.1 load 1"));
+}
+
+TEST(Gpu, AnswersLaterByItsWay) {
+  EXPECT_THAT(Hearer("", "way_ms = 20").heard, ElementsAre("0 ready", "1.07 load 1"));
 }
 
 TEST(Gpu, KnowsNothingOfAnothersFaultOrOfOneThatEndsItsPod) {
