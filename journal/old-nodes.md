@@ -39,5 +39,6 @@ A robot's link to its archive has no protocol name, so an older archive is not r
 list of members, saved pin, clip budget or fleet manager's messages. They are now `tests/release-b9fe3438`, and 505061d9's programs made the new folder.
 
 Seeded reports were expected to stay the same, and did not: `failover` drove 6,977 m, and had driven 6,944. There were two causes.
-Each offer is three bytes shorter without `follows_places`. And a robot that named no primary had been taken for one of 0.4.0. That also caught a new robot whose
-frame overtook its first heartbeat as an attached robot, and such a frame now gets its echo at once. With both put back, the reports were the same again.
+Each offer is three bytes shorter without `follows_places`. And the test for a robot of 0.4.0, that it names no primary, also caught a new robot whose frame
+had overtaken its first heartbeat to its primary. Echoing that frame at once made two trials of `tools/checks/search` fail, so that rule is back.
+Why so small a change cost seed 10 of `batching` 5% or more of its metres was not traced. With the three bytes put back too, 35 of 35 reports were the same as before.
