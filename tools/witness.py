@@ -25,7 +25,7 @@ RECORDED_S = 0.007
 STALL_S = 0.012  # A shorter one costs no tick.
 WINDOW_S, MOST_LOST_S = 2, 0.1
 MOST_LOST_SHARE = 0.005  # Of the whole trial.
-HOGGED_S = 0.7
+HOGGED_S, LENT_S = 0.7, 0.06
 
 TRIALS = 3
 LATEST_TRIAL_S = 240  # After the first began.
@@ -36,6 +36,8 @@ UNWATCHED = ("NO WITNESS: real-time priority is refused, so every trial counts, 
 # A failure with such words stands, however the host behaved.
 BINDING = re.compile("BROKEN PROMISE|CRASHED|Sanitizer|runtime error: |terminate called|Assertion `"
                      "|Segmentation fault")
+
+Span = tuple[float, float, int]  # When it began and ended, and on which core.
 
 
 def now() -> float:
@@ -67,22 +69,24 @@ class Record:
     def add(self, kind: str, core: int, began: float, ended: float) -> None:
         self.file.write(f"{kind} {core} {began} {ended}\n".encode())
 
-    def spans(self, kind: str) -> list[tuple[float, float, int]]:
+    def spans(self, kind: str) -> list[Span]:
         text = os.pread(self.file.fileno(), os.fstat(self.file.fileno()).st_size, 0).decode()
         return sorted((float(began), float(ended), int(core))
                       for core, began, ended in re.findall(rf"{kind} (.+) (.+) (.+)\n", text))
 
-    def stalls(self) -> list[tuple[float, float, int]]:
-        return [one for one in self.spans("late") if one[1] - one[0] > STALL_S]
+    def stalls(self) -> list[Span]:
+        """Once a real-time thread has hogged a core for a second, Linux lends it briefly to
+        ordinary ones. That looks like a stall, but the hog may be Leash, so it is left out."""
+        late = [one for one in self.spans("late") if one[1] - one[0] > STALL_S]
+        hogged = [(start, end, core) for start, end, core in self.spans("starved")
+                  if end - start - _lost(late, core, start, end) > HOGGED_S]
+        return [(began, ended, core) for began, ended, core in late
+                if ended - began > LENT_S or not any(
+                    where == core and abs(began - end) < 1.2 for _, end, where in hogged)]
 
     def why_void(self, trial_s: float) -> str:
         """Empty if the trial counts."""
         stalls = self.stalls()
-        # Linux takes a core from every real-time thread once one of them has hogged it for a
-        # second. That looks like a stall, but the hog may be Leash.
-        for began, ended, core in self.spans("starved"):
-            if ended - began - _lost(stalls, core, began, ended) > HOGGED_S:
-                return ""
         for began, _, core in stalls:
             if (lost := _lost(stalls, core, began, began + WINDOW_S)) > MOST_LOST_S:
                 return f"core {core} lost {lost * 1000:.0f} ms within {WINDOW_S} s"
@@ -97,13 +101,14 @@ class Record:
         return "its own timers saw too many stalls" if self.spans("spoiled") else ""
 
 
-def _lost(stalls: list[tuple[float, float, int]], core: int, start: float, end: float) -> float:
+def _lost(stalls: list[Span], core: int, start: float, end: float) -> float:
     return sum(max(0, min(ended, end) - max(began, start))
                for began, ended, where in stalls if where == core)
 
 
 def _keep_time(record: Record, core: int, is_urgent: bool, ready: int, parent: int) -> None:
     gc.disable()
+    os.setsid()  # So the ordinary timer has a share of the core to itself.
     os.sched_setaffinity(0, {core})
     _set_priority(PRIORITY if is_urgent else 0)
     kind, period, least = ("late", PERIOD_S, RECORDED_S) if is_urgent else ("starved", .1, HOGGED_S)

@@ -1,4 +1,5 @@
 """Gives each test a site, two cores, a seed and a witness. Keeps the files of a test that fails."""
+import gc
 import os
 import signal
 
@@ -59,6 +60,7 @@ def pytest_runtest_protocol(item):
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     os.setsid()  # Linux shares a core out by session, and this one may hold dozens of other jobs.
+    gc.freeze()  # A collection of pytest's own objects would hold up the test's models and lines.
     seed_this_process(item.nodeid)
 
 

@@ -29,11 +29,13 @@ std::string stalled_fleet(const HostStalls& stalls, std::uint64_t seed) {
   const double stall_s = stalls.stall_ms / 1e3;
   const double mean_gap_s = stall_s * (100 - stalls.percent) / stalls.percent;
   const auto gap_s = [&] { return 0.001 - mean_gap_s * std::log(1 - random.uniform()); };
-  for (double at = kStallsFrom + gap_s(); at < kStallsUntil; at += stall_s + gap_s()) {
+  double at = kStallsFrom + gap_s();
+  while (at < kStallsUntil) {
     for (const char* target : {"pickers", "relays", "pool"}) {
       text += fmt::format("[[faults]]\nkind = 'pause'\ntarget = '{}'\nat_s = {:.3f}\nfor_s = {}\n",
                           target, at, stall_s);
     }
+    at += stall_s + gap_s();
   }
   return text;
 }

@@ -154,12 +154,13 @@ class Firmware:
         """As `system_reset`, or `stop` and `cont`, which halt its clock too."""
         self.process.stdin.write(f"{order}\n".encode())
 
-    def samples(self, start=0):
+    def samples(self, start=0, only_taken=False):
         *frames, self.unread = (self.unread + self.trace.read()).split(b"\0")
         self.traced += [TRACED.unpack(plain) for plain in map(fields, frames)
                         if len(plain) == TRACED.size]
         samples = (Sample(self.offsets[boot] + clock / 1e6, boot, clock, taken, v / 1e6, w / 1e6)
-                   for boot, clock, taken, v, w in self.traced if boot in self.offsets)
+                   for boot, clock, taken, v, w in self.traced
+                   if (taken or not only_taken) and boot in self.offsets)
         return [sample for sample in samples if sample.at >= start]
 
     def steps(self, start=0):
@@ -167,9 +168,9 @@ class Firmware:
 
     def taken(self, start=0):
         """(sample, command) for each command that the keeper took."""
-        samples = self.samples(start)
+        samples = self.samples(start, only_taken=True)
         sent = {(command.boot, command.number): command for command in list(self.commands)}
-        return [(one, sent[one.boot, one.taken]) for one in samples if one.taken]
+        return [(one, sent[one.boot, one.taken]) for one in samples]
 
     def speed(self):
         with open(self.trace.name, "rb") as trace:

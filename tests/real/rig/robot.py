@@ -5,6 +5,7 @@ import os
 import shlex
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 from .basics import need, now, wait_for
@@ -20,7 +21,9 @@ class Robot:
     def __init__(self, site, name, number, task, setup, prefix):
         self.site, self.name, self.number = site, name, number
         self.log = site.folder / f"{name}.log"
-        (site.folder / f"{name}.events").touch()
+        self._events_file = open(site.folder / f"{name}.events", "a+")
+        self._events_file.seek(0)
+        self._events, self._unread, self._reading = [], "", threading.Lock()
         self.start(task, setup, prefix)
 
     def start(self, task="go", setup="", prefix=()):
@@ -50,9 +53,11 @@ class Robot:
         return self.site.said(self.name)
 
     def events(self, kind, start=0, end=float("inf")):
-        lines = (self.site.folder / f"{self.name}.events").read_text().split("\n")[:-1]
-        return [event[1:] for event in map(json.loads, lines)
-                if event[0] == kind and start <= event[1] < end]
+        """Each is parsed once, since the test's models wait for the interpreter meanwhile."""
+        with self._reading:
+            *lines, self._unread = (self._unread + self._events_file.read()).split("\n")
+            self._events += map(json.loads, lines)
+        return [event[1:] for event in self._events if event[0] == kind and start <= event[1] < end]
 
     def ticks(self, *span):
         """(time, v, w, x, y, yaw) for each command that reached the wheels."""

@@ -84,7 +84,9 @@ def test_without_priority_every_trial_counts_and_that_is_said(tmp_path):
     ([f"late 0 {at * 10} {at * 10 + 0.025}" for at in range(12)], False),
     ([f"late 0 {at * 4} {at * 4 + 0.025}" for at in range(30)], True),
     (["late 0 1 3", "starved 0 1 3"], True),
-    (["late 0 1 1.2", "starved 0 0.05 1"], False),  # A real-time thread hogged the core.
+    # A real-time thread hogs the core. That hides no stall at another time.
+    (["late 0 1 1.05", "starved 0 0.1 1", "delicate 0 0 9"], False),
+    (["late 0 5 5.05", "starved 0 0.1 1", "delicate 0 0 9"], True),
 ])
 def test_the_rule(tmp_path, lines, is_void):
     (tmp_path / "record").write_text("".join(f"{line}\n" for line in lines))
