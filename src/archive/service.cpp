@@ -12,6 +12,7 @@
 #include "archive/intake.h"
 #include "base/try.h"
 #include "host/common_config.h"
+#include "io/disk/descriptor.h"
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
 #include "log/images/clips.h"
@@ -19,8 +20,10 @@
 namespace leash::archive {
 namespace {
 
-// Each has up to three descriptors, and a process usually gets 1,024.
 constexpr std::size_t kMaxSessions = 300;
+constexpr std::size_t kDescriptorsOfASession = 3;
+// Beside a socket for each site.
+constexpr std::size_t kOtherDescriptors = 64;
 constexpr std::size_t kDiskThreads = 8;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
@@ -97,8 +100,14 @@ class Service::Sessions {
  private:
   using Handle = std::list<Connection>::iterator;
 
+  [[nodiscard]] std::size_t most_sessions() const {
+    const std::size_t taken = std::min(descriptors_, config_.region.size() + kOtherDescriptors);
+    return std::clamp<std::size_t>((descriptors_ - taken) / kDescriptorsOfASession, 1,
+                                   kMaxSessions);
+  }
+
   void greet(io::tcp::socket socket) {
-    if (sessions_.size() >= kMaxSessions) {
+    if (sessions_.size() >= most_sessions()) {
       // Strangers who only connect must not keep robots out. A robot turned away calls again.
       const auto stranger = std::ranges::find_if(
           sessions_, [](const Connection& one) { return !one.proven && !one.closed; });
@@ -230,6 +239,7 @@ class Service::Sessions {
 
   io::Loop& loop_;
   ServiceConfig config_;
+  const std::size_t descriptors_ = io::allow_most_descriptors();
   Vouch vouch_;
   const Instant started_ = loop_.clock().now();
   io::Warnings warnings_;

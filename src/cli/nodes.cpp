@@ -9,6 +9,7 @@
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
+#include "io/disk/descriptor.h"
 #include "io/net/outlets.h"
 #include "keys/key_files.h"
 #include "keys/key_note.h"
@@ -187,6 +188,7 @@ Result<Exit> serve_archive(io::Loop& loop, archive::Service& service,
 
 Result<Exit> run_archive_of_region(const archive::ServiceConfig& config) {
   io::Loop loop;
+  io::allow_most_descriptors();
   archive::SiteVouchers vouchers(loop, host::warn);
   TRY(vouchers.set_region(config.region));
   archive::Service service(

@@ -49,8 +49,7 @@ struct Client {
 
 // One for each address of a host. They share `result`, in which any reply outweighs any error.
 struct Get {
-  Get(Result<std::vector<std::string>>& shared, asio::io_context& context)
-      : result(shared), socket(context) {}
+  Get(Replies& shared, asio::io_context& context) : result(shared), socket(context) {}
 
   auto then(auto next) {
     return [this, next](error_code error, auto...) {
@@ -82,7 +81,7 @@ struct Get {
     socket.async_connect(io::endpoint_of(address), write);
   }
 
-  Result<std::vector<std::string>>& result;
+  Replies& result;
   tcp::socket socket;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
@@ -200,29 +199,34 @@ std::jthread serve_http(Port port, HttpHandler handler) {
       });
 }
 
-std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::string>& addresses,
-                                                        const std::string& target,
-                                                        Duration patience,
-                                                        Duration lookup_patience) {
+std::vector<Replies> ask_every(const std::vector<Question>& questions, Duration patience,
+                               Duration lookup_patience) {
   io::Names& names = shared_names();
-  for (const std::string& address : addresses) names.find(address, kAddressesLast);
+  for (const Question& question : questions) names.find(question.address, kAddressesLast);
   names.await_first_answers(lookup_patience);
-  std::vector<Result<std::vector<std::string>>> results(
-      addresses.size(), fail("no answer within {} ms", patience / 1ms));
+  std::vector<Replies> results(questions.size(), fail("no answer within {} ms", patience / 1ms));
   asio::io_context context;
   std::list<Get> gets;
-  for (std::size_t i = 0; i < addresses.size(); ++i) {
-    const io::Names::Found found = names.find(addresses[i], kAddressesLast);
+  for (std::size_t i = 0; i < questions.size(); ++i) {
+    const io::Names::Found found = names.find(questions[i].address, kAddressesLast);
     if (found.addresses.empty()) {
       results[i] =
           fail("{}", found.trouble.empty() ? "its name is being looked up" : found.trouble);
     }
     for (const io::Address& address : found.addresses) {
-      gets.emplace_back(results[i], context).start(address, target);
+      gets.emplace_back(results[i], context).start(address, questions[i].target);
     }
   }
   context.run_for(patience);
   return results;
+}
+
+std::vector<Replies> get_every(const std::vector<std::string>& addresses, const std::string& target,
+                               Duration patience, Duration lookup_patience) {
+  std::vector<Question> questions;
+  questions.reserve(addresses.size());
+  for (const std::string& address : addresses) questions.push_back({address, target});
+  return ask_every(questions, patience, lookup_patience);
 }
 
 std::vector<std::string> known_addresses(const std::string& address) {

@@ -47,13 +47,20 @@ bool names_loopback(std::string_view host);
 // Serves until the thread is destroyed. A slow client holds up no other.
 [[nodiscard]] std::jthread serve_http(Port port, HttpHandler handler);
 
-// Asks each "host:port" for `target`, all at once, and gives the replies from all of its addresses.
-// It is an Error if none gave status 200. Names are looked up in the background, and only a new one
-// is waited for, for `lookup_patience` at most.
-std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::string>& addresses,
-                                                        const std::string& target,
-                                                        Duration patience,
-                                                        Duration lookup_patience);
+struct Question {
+  std::string address;  // "host:port".
+  std::string target;
+};
+// From all of a host's addresses. It is an Error if none gave status 200.
+using Replies = Result<std::vector<std::string>>;
+
+// Asks all at once. Names are looked up in the background, and only a new one is waited for, for
+// `lookup_patience` at most.
+std::vector<Replies> ask_every(const std::vector<Question>& questions, Duration patience,
+                               Duration lookup_patience);
+// Asks each address for the same `target`.
+std::vector<Replies> get_every(const std::vector<std::string>& addresses, const std::string& target,
+                               Duration patience, Duration lookup_patience);
 // What get_every() last found for it, each as "ip:port". It never waits.
 std::vector<std::string> known_addresses(const std::string& address);
 // The first reply of each.

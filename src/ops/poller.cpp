@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ops/http.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -45,32 +44,50 @@ std::string where_to_ask(const std::string& address, const std::string& http) {
 
 }  // namespace
 
-Poll Poller::ask() {
-  Poll round;
-  heard_.clear();
-  missed_.clear();
-  std::set<std::string> asked;
-  const auto not_yet_asked = [&](bool first) {
-    std::vector<std::string> addresses;
-    for (const std::string& address : given_.addresses) {
-      if (asked.insert(address).second) addresses.push_back(address);
+std::vector<Poll> Poller::ask_all(const std::vector<Poller*>& pollers) {
+  std::vector<Poll> rounds(pollers.size());
+  for (Poller* poller : pollers) poller->asked_ = poller->heard_ = poller->missed_ = {};
+  const Duration lookup_patience =
+      std::ranges::all_of(pollers, &Poller::has_asked_) ? kLookupPatience : kFirstLookupPatience;
+  // The second pass asks those that the first has just named.
+  for (int pass = 0; pass < 2; ++pass) {
+    std::vector<Question> questions;
+    std::vector<std::size_t> askers;
+    for (std::size_t i = 0; i < pollers.size(); ++i) {
+      const std::string& site = pollers[i]->given_.site;
+      for (std::string& address : pollers[i]->not_yet_asked())
+        questions.push_back({std::move(address), site.empty() ? "/state" : "/state?" + site});
+      askers.resize(questions.size(), i);
     }
-    for (const auto& [name, relay] : learnt_) {
-      // One that is silent where it was given may have moved.
-      const bool given =
-          first && std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
-            return names_.contains(address) && names_.at(address) == name;
-          });
-      const std::string http = where_to_ask(relay.address, relay.http);
-      if (given || !relay.is_asked || heard_.contains(name) || !asked.insert(http).second) continue;
-      addresses.push_back(http);
-      names_.try_emplace(http, name);
-    }
-    return addresses;
-  };
-  ask_at(not_yet_asked(true), round);
-  ask_at(not_yet_asked(false), round);  // Those that the first have just named.
+    const std::vector<Replies> replies = ask_every(questions, kPatience, lookup_patience);
+    for (std::size_t i = 0; i < replies.size(); ++i)
+      pollers[askers[i]]->take_all(questions[i].address, replies[i], rounds[askers[i]]);
+  }
+  for (std::size_t i = 0; i < pollers.size(); ++i) pollers[i]->end_round(rounds[i]);
+  return rounds;
+}
 
+std::vector<std::string> Poller::not_yet_asked() {
+  const bool first = asked_.empty();
+  std::vector<std::string> addresses;
+  for (const std::string& address : given_.addresses) {
+    if (asked_.insert(address).second) addresses.push_back(address);
+  }
+  for (const auto& [name, relay] : learnt_) {
+    // One that is silent where it was given may have moved.
+    const bool given =
+        first && std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
+          return names_.contains(address) && names_.at(address) == name;
+        });
+    const std::string http = where_to_ask(relay.address, relay.http);
+    if (given || !relay.is_asked || heard_.contains(name) || !asked_.insert(http).second) continue;
+    addresses.push_back(http);
+    names_.try_emplace(http, name);
+  }
+  return addresses;
+}
+
+void Poller::end_round(Poll& round) {
   for (auto& [name, relay] : learnt_) {
     ++relay.rounds_unheard;
     if (missed_.contains(name) || missed_.contains(relay.address)) {
@@ -98,30 +115,22 @@ Poll Poller::ask() {
             [](const RelayState* a, const RelayState* b) { return a->name() < b->name(); });
   round.states.set_gathered(true);
   has_asked_ = true;
-  return round;
 }
 
-void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
-  const auto replies =
-      get_every(addresses, given_.site.empty() ? "/state" : "/state?" + given_.site, kPatience,
-                has_asked_ ? kLookupPatience : kFirstLookupPatience);
-  for (std::size_t i = 0; i < addresses.size(); ++i) {
-    const std::string& address = addresses[i];
-    bool answered = false;
-    // A name may stand for several relays.
-    for (std::size_t n = 0; replies[i] && n < replies[i]->size(); ++n) {
-      answered |= take(address, replies[i]->at(n), round);
-    }
-    if (answered) {
-      round.answered.push_back(address);
-      if (std::ranges::count(given_.addresses, address) > 0) ever_answered_.insert(address);
-      continue;
-    }
-    const std::string why = replies[i] ? "it is not a relay" : replies[i].error().message;
-    SilentRelay& silent = *round.states.add_silent();
-    silent.set_name(names_.contains(address) ? names_[address] : address);
-    silent.set_why(fmt::format("{}: {}", address, why));
+void Poller::take_all(const std::string& address, const Replies& replies, Poll& round) {
+  bool answered = false;
+  // A name may stand for several relays.
+  for (std::size_t n = 0; replies && n < replies->size(); ++n)
+    answered |= take(address, replies->at(n), round);
+  if (answered) {
+    round.answered.push_back(address);
+    if (std::ranges::count(given_.addresses, address) > 0) ever_answered_.insert(address);
+    return;
   }
+  const std::string why = replies ? "it is not a relay" : replies.error().message;
+  SilentRelay& silent = *round.states.add_silent();
+  silent.set_name(names_.contains(address) ? names_[address] : address);
+  silent.set_why(fmt::format("{}: {}", address, why));
 }
 
 bool Poller::take(const std::string& address, const std::string& reply, Poll& round) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "ops/http.h"
 #include "ops/state.pb.h"
 #include "units/units.h"
 
@@ -33,7 +34,9 @@ class Poller {
  public:
   explicit Poller(Relays relays) : given_(std::move(relays)) {}
 
-  Poll ask();
+  Poll ask() { return std::move(ask_all({this}).front()); }
+  // All at once, on one thread, with a descriptor for each relay.
+  static std::vector<Poll> ask_all(const std::vector<Poller*>& pollers);
   // That address has answered, or a relay that answered has listed it.
   [[nodiscard]] bool knows(const std::string& address) const;
 
@@ -45,7 +48,9 @@ class Poller {
     int rounds_unheard = 0;
   };
 
-  void ask_at(const std::vector<std::string>& addresses, Poll& round);
+  std::vector<std::string> not_yet_asked();
+  void take_all(const std::string& address, const Replies& replies, Poll& round);
+  void end_round(Poll& round);
   // False if the reply is no relay's or watcher's.
   bool take(const std::string& address, const std::string& reply, Poll& round);
   // Of the relay that the others know at a given address, which has never answered.
@@ -56,7 +61,8 @@ class Poller {
   bool has_asked_ = false;
   std::map<std::string, std::string> names_;  // By address.
   std::map<std::string, Learnt> learnt_;      // By name.
-  std::set<std::string> heard_;               // In this round.
+  std::set<std::string> asked_;               // These two are of this round.
+  std::set<std::string> heard_;
   std::set<std::string> ever_heard_;
   std::set<std::string> ever_answered_;  // Of the given addresses.
   std::set<std::string> missed_;  // The names and addresses that relays wait for, in this round.

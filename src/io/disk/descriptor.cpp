@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -81,6 +82,13 @@ void fill_standard_descriptors() {
   int number = 0;
   while (number >= 0 && number <= STDERR_FILENO) number = ::open("/dev/null", O_RDWR);
   if (number >= 0) ::close(number);
+}
+
+std::size_t allow_most_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlim_t before = std::exchange(limit.rlim_cur, limit.rlim_max);
+  return ::setrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : before;
 }
 
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {

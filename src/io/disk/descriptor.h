@@ -29,6 +29,9 @@ std::uint64_t count_forks();
 // log would get that number, and the console's lines with it.
 void fill_standard_descriptors();
 
+// Lets this process open as many descriptors as its hard limit allows, and returns that number.
+std::size_t allow_most_descriptors();
+
 // A call that fails leaves the cause in errno.
 class Descriptor {
  public:

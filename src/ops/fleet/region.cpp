@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
 #include <ranges>
 
 #include "base/try.h"
@@ -65,6 +64,7 @@ Result<> check_watched_address(std::string_view given) {
 }
 
 RegionPoller::RegionPoller(const Relays& relays) : follow_(relays.follow) {
+  io::allow_most_descriptors();
   std::map<std::string, std::vector<std::string>> by_site;
   for (const std::string& given : relays.addresses) {
     auto [site, address] = split_site(given);
@@ -94,14 +94,13 @@ Polls RegionPoller::ask() {
   return round;
 }
 
-// All at once, so that a site which is cut off holds up no other. With no thread to spare, in turn.
 Polls RegionPoller::ask_each() {
-  std::map<std::string, std::future<Poll>> asked;
-  for (auto& [site, poller] : pollers_) {
-    asked[site] = std::async(std::launch::async | std::launch::deferred, &Poller::ask, &poller);
-  }
+  std::vector<Poller*> pollers;
+  for (Poller& poller : std::views::values(pollers_)) pollers.push_back(&poller);
+  std::vector<Poll> polls = Poller::ask_all(pollers);
   Polls round;
-  for (auto& [site, poll] : asked) round[site] = poll.get();
+  for (std::size_t i = 0; const std::string& site : std::views::keys(pollers_))
+    round[site] = std::move(polls[i++]);
   return round;
 }
 
