@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
+#include <unordered_set>
 
 #include "base/quotes.h"
 #include "base/time.h"
@@ -45,18 +47,16 @@ class Call {
     Round round{messenger_.errand(), messenger_.findings(), warnings_};
     const bool lifts_regions = round.errand.lift && round.errand.lift->order().regional();
     if (!is_for_region(round.errand.site) && !lifts_regions) return round;
-    for (const Findings& site : round.sites) {
-      for (const std::string& listed : site.region) {
-        const std::string name = io::name_of_site(listed);
-        // The key may lead to a site that has left, and whose name another has taken.
-        const auto is_namesake = [&](const Findings& reached) {
-          return reached.site == name && !reached.region.empty() &&
-                 !reached.region.contains(listed);
-        };
-        if (!seeds_.contains(name)) round.beyond_key[name] = Round::Miss::kLacked;
-        if (std::ranges::any_of(round.sites, is_namesake))
-          round.beyond_key[name] = Round::Miss::kNamesake;
-      }
+    const auto listings = messenger_.listings();
+    std::unordered_set<std::string_view> have_lists;
+    for (const auto& listers : std::views::values(listings))
+      have_lists.insert(listers.begin(), listers.end());
+    for (const auto& [listed, listers] : listings) {
+      const std::string name = io::name_of_site(std::string(listed));
+      if (!seeds_.contains(name)) round.beyond_key[name] = Round::Miss::kLacked;
+      // The key may lead to a site that has left, and whose name another has taken.
+      if (have_lists.contains(name) && std::ranges::count(listers, name) == 0)
+        round.beyond_key[name] = Round::Miss::kNamesake;
     }
     return round;
   }
@@ -252,11 +252,13 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
   order.set_fallback(fallback);
   const auto call = TRY(Call::open(*this, manner));
   order = TRY(call->complete(order, robots));
-  // It must outrank every model that is in force.
-  const Round before = call->run({.site = order.robots().site()});
-  if (!all_caught_up(before)) return reply_to_no_change(before);
-  // The clock ranks it above those that only a robot from elsewhere, or a relay that is cut off,
-  // has.
+  // It must outrank every model that is in force. A site that is out of reach must not keep the
+  // others on a bad one.
+  Round before = call->run({.site = order.robots().site(), .spares_the_silent = true});
+  if (std::ranges::none_of(before.sites, &Findings::caught_up)) return reply_to_no_change(before);
+  std::erase_if(before.sites, [](const Findings& site) { return !site.caught_up; });
+  // The clock ranks it above those that only a robot from elsewhere, or a relay or site that is
+  // cut off, has.
   order.set_rank(std::max<std::int64_t>(0, order.given().unix_ms()));
   std::set<std::string> served;
   for (const Findings& site : before.sites) {
@@ -272,7 +274,9 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
     if (std::ranges::count(site.versions, needed) == 0 && !manner.force)
       return fail_for_lack_of(needed, site.site, {site.versions.begin(), site.versions.end()});
   }
-  return reply_to_change(call->give(order, manner.wait));
+  Round round = call->give(order, manner.wait);
+  if (!manner.force) round.needed_version = needed;
+  return reply_to_change(round);
 }
 
 Result<Reply> Operator::clear(const Robots& robots, const Manner& manner) const {

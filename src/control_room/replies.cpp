@@ -16,6 +16,8 @@ using Json = nlohmann::ordered_json;
 using Holder = orders::Findings::Holder;
 using Answering = orders::Findings::Robot;
 
+constexpr std::size_t kMostSitesNamed = 10;
+
 std::string dump(const Json& json) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
@@ -249,7 +251,17 @@ Reply add_change(const Round& round, Reply reply) {
     if (complaints.check_reach(round) && (!errand.clears() || site.refused))
       check_durable(complaints);
     if (round.sites.size() > 1 && (site.relays.empty() || site.refused)) {
-      complaints.add({}, "it has NOT arrived. " + how_to_reach_a_missed_site(errand));
+      // A silent site may have it all the same.
+      complaints.add({},
+                     fmt::format("it {}. {}",
+                                 site.refused ? "has NOT arrived" : "is NOT known to have arrived",
+                                 how_to_reach_a_missed_site(errand)));
+    }
+    if (const std::string& needed = round.needed_version;
+        !needed.empty() && site.durable() && std::ranges::count(site.versions, needed) == 0) {
+      complaints.add(
+          Reply::Outcome::kNotObeyed,
+          fmt::format("no server has the version {}, so robots may stand", in_quotes(needed)));
     }
     if (errand.clears()) continue;
     for (const std::string& relay : site.relays_that_are(Holder::SAVED)) {
@@ -263,8 +275,11 @@ Reply add_change(const Round& round, Reply reply) {
   json["saved_by"] = saved;
   reply.text = fmt::format("{}\n", words_of(order));
   if (durable && !saved.empty()) {
-    reply.text += fmt::format("The {} is saved by {}.\n", errand.lift ? "lift" : "order",
-                              fmt::join(saved, ", "));
+    reply.text +=
+        fmt::format("The {} is saved by {}.\n", errand.lift ? "lift" : "order",
+                    round.sites.size() > kMostSitesNamed
+                        ? fmt::format("{} relays at {} sites", saved.size(), round.sites.size())
+                        : fmt::to_string(fmt::join(saved, ", ")));
   }
   if (errand.roll_call) add_roll_call(round, reply, json);
   json["problems"] = reply.problems;

@@ -12,7 +12,8 @@ struct Round {
   std::vector<std::string> warnings;  // The network's, such as of a wrong key.
   enum class Miss : std::uint8_t { kLacked, kNamesake };
   std::map<std::string, Miss>
-      beyond_key;  // Sites that it was meant for, and that the key may lack.
+      beyond_key;              // Sites that it was meant for, and that the key may lack.
+  std::string needed_version;  // A site that has no server of it stands under the order.
 };
 
 Reply reply_to_change(const Round& round);

@@ -15,6 +15,9 @@ namespace leash::orders {
 namespace {
 
 constexpr Duration kRoundPeriod = 50ms;
+// A large region is asked less often, or its reports would come faster than they can be read.
+constexpr Duration kRoundTakesASite = 1ms;
+constexpr Duration kLongestRound = 400ms;
 constexpr Duration kRedialAfter = 1s;
 constexpr int kTripsInAHandshake = 3;
 // For which a site's other relays are waited for, once one has answered.
@@ -80,9 +83,12 @@ void Messenger::begin(Instant now, Errand errand) {
 
 void Messenger::start_afresh(Instant now) {
   first_request_ = requests_ + 1;
+  unsettled_ = sites_.size();
+  last_settled_ = kNever;
   for (Site& site : std::views::values(sites_)) {
     site.first_report = kNever;
     site.clearing = {};
+    site.settled = false;
     for (Line& line : std::views::values(site.lines)) {
       line.report.reset();
       line.was_told = line.has_taken = false;
@@ -98,10 +104,15 @@ void Messenger::hang_up() {
   for (Site& site : std::views::values(sites_)) {
     for (Line& line : std::views::values(site.lines)) {
       if (line.channel) line.channel->send(message);
-      line.channel.reset();
-      network_.close(std::exchange(line.link, {}));
+      drop(line);
     }
   }
+}
+
+void Messenger::drop(Line& line) {
+  line.channel.reset();
+  places_.erase(line.link);
+  network_.close(std::exchange(line.link, {}));
 }
 
 bool Messenger::concerns(const std::string& site) const {
@@ -109,12 +120,8 @@ bool Messenger::concerns(const std::string& site) const {
 }
 
 Messenger::Place Messenger::find(LinkId link) {
-  for (auto& [name, site] : sites_) {
-    for (Line& line : std::views::values(site.lines)) {
-      if (line.link == link) return {&name, &line};
-    }
-  }
-  return {};
+  const auto found = places_.find(link);
+  return found == places_.end() ? Place{} : found->second;
 }
 
 void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
@@ -128,10 +135,7 @@ void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer)
 }
 
 void Messenger::on_link_down(Instant /*now*/, LinkId link) {
-  if (Line* line = find(link).line) {
-    line->channel.reset();
-    line->link = {};
-  }
+  if (Line* line = find(link).line) drop(*line);
 }
 
 void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram) {
@@ -171,20 +175,36 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
   if (errand_.clears()) site.clearing.on_report(report, now - began_);
   line.has_taken |= report.refusal().empty();
   line.report = std::move(report);
-  const auto settled = [&](const std::string& each) { return is_settled(now, each); };
+  review(now, name, site);
   const std::optional<Id> sought = errand_.seeks;
-  if ((sought && (line.book.find(*sought) != nullptr ||
-                  (line.book.is_lifted(*sought) && !line.report->catching_up()))) ||
-      (settled(name) && std::ranges::all_of(std::views::keys(sites_), settled))) {
+  if (sought && (line.book.find(*sought) != nullptr ||
+                 (line.book.is_lifted(*sought) && !line.report->catching_up()))) {
     next_round_ = kNever;
   }
 }
 
+void Messenger::review(Instant now, const std::string& name, Site& site) {
+  if (site.settled == is_settled(now, name)) return;
+  site.settled = !site.settled;
+  site.settled ? --unsettled_ : ++unsettled_;
+  if (site.settled && visits(name)) last_settled_ = now;
+  if (unsettled_ == 0) next_round_ = kNever;
+}
+
 void Messenger::on_timer(Instant now) {
   if (now < next_round_) return;
-  next_round_ = now >= began_ + errand_.patience ? kNever : now + kRoundPeriod;
   for (auto& [name, site] : sites_) {
-    if (done() || !visits(name)) continue;
+    if (!site.settled) review(now, name, site);
+  }
+  const bool rest_are_silent = errand_.spares_the_silent && last_settled_ < now - kStragglersWait;
+  if (unsettled_ == 0 || rest_are_silent || now >= began_ + errand_.patience) {
+    next_round_ = kNever;
+    return;
+  }
+  next_round_ = now + std::clamp<Duration>(static_cast<int>(unsettled_) * kRoundTakesASite,
+                                           kRoundPeriod, kLongestRound);
+  for (auto& [name, site] : sites_) {
+    if (site.settled) continue;
     for (auto& [address, line] : site.lines) {
       // A relay that has restarted no longer knows the link.
       if (line.link == LinkId{} ||
@@ -197,9 +217,9 @@ void Messenger::on_timer(Instant now) {
 }
 
 void Messenger::dial(Instant now, const std::string& site, const std::string& address, Line& line) {
-  line.channel.reset();
-  network_.close(line.link);
+  drop(line);
   line.link = network_.dial_at(site, address);
+  places_[line.link] = {&sites_.find(site)->first, &line};
   line.heard = now;
 }
 
@@ -210,7 +230,10 @@ void Messenger::ask(const Site& site, Line& line) {
   request.set_digest(line.book.digest());
   if (errand_.history) request.set_history(line.history.digest());
   if (errand_.lift) *request.mutable_lift() = *errand_.lift;
-  if (errand_.roll_call && !lacks_id()) *request.mutable_roll_call() = *errand_.roll_call;
+  if (errand_.roll_call && !lacks_id()) {
+    *request.mutable_roll_call() = *errand_.roll_call;
+    request.mutable_roll_call()->clear_warrants();
+  }
   if (lacks_id()) {
     std::uint64_t audience = 0;
     for (const std::string& name : std::views::keys(sites_)) {
@@ -245,7 +268,6 @@ Findings Messenger::findings_at(const std::string& name) const {
     found.history.merge(line.history.message());
     found.caught_up |= !report.catching_up();
     found.versions.insert(found.versions.end(), report.versions().begin(), report.versions().end());
-    found.region.insert(report.region().begin(), report.region().end());
     refusals += report.refusal().empty() ? 0 : 1;
     for (const std::string& trouble : {report.refusal(), report.disk_trouble()}) {
       if (!trouble.empty()) found.troubles.push_back(fmt::format("{}: {}", line.name, trouble));
@@ -276,6 +298,17 @@ std::vector<Findings> Messenger::findings() const {
   std::vector<Findings> all;
   for (const std::string& site : std::views::keys(sites_)) {
     if (concerns(site)) all.push_back(findings_at(site));
+  }
+  return all;
+}
+
+std::map<std::string_view, std::vector<std::string_view>> Messenger::listings() const {
+  std::map<std::string_view, std::vector<std::string_view>> all;
+  for (const auto& [name, site] : sites_) {
+    for (const Line& line : std::views::values(site.lines)) {
+      if (!line.report || !concerns(name)) continue;
+      for (const std::string& listed : line.report->region()) all[listed].push_back(name);
+    }
   }
   return all;
 }

@@ -29,6 +29,8 @@ struct Errand {
   bool history = false;
   bool wait = false;     // Until every robot that the order is for obeys.
   bool unasked = false;  // As in OrderRequest. Others may follow, so it hardly waits for disks.
+  // A reading ends once some site has answered, and no other has for a while.
+  bool spares_the_silent = false;
   Duration patience = 5s;
   // Called once, when a hold or limit for the whole region has got its id.
   std::function<void(wire::Order&)> warrant = [](wire::Order&) {};
@@ -51,7 +53,6 @@ struct Findings {
   std::vector<std::string> unheard;   // Relays that neither answer nor are heard.
   std::vector<std::string> troubles;  // Refusals and failing disks, as sentences.
   std::vector<std::string> versions;
-  std::set<std::string> region;  // The sites that their keyrings list.
   std::map<std::string, Robot> robots;
   std::vector<std::string> elsewhere;  // Robots that the order chooses, and does not bind now.
   bool caught_up = false;              // Some relay that answered has.
@@ -77,6 +78,8 @@ class Messenger final : public wire::Node {
   [[nodiscard]] const Errand& errand() const { return errand_; }
   // For each site of the errand.
   [[nodiscard]] std::vector<Findings> findings() const;
+  // Each site that the keyrings of those sites list, with the sites that list it.
+  [[nodiscard]] std::map<std::string_view, std::vector<std::string_view>> listings() const;
   // Lets the relays forget its links. The next errand dials again.
   void hang_up();
 
@@ -104,6 +107,7 @@ class Messenger final : public wire::Node {
     std::map<std::string, Line> lines;  // By address.
     Instant first_report = kNever;
     Clearing clearing;
+    bool settled = false;  // It is asked no more.
   };
   struct Place {
     const std::string* site = nullptr;
@@ -111,6 +115,7 @@ class Messenger final : public wire::Node {
   };
 
   Place find(LinkId link);
+  void drop(Line& line);
   [[nodiscard]] bool concerns(const std::string& site) const;
   // A robot or a relay may have moved there with the order that is to be lifted.
   [[nodiscard]] bool visits(const std::string& site) const {
@@ -123,10 +128,14 @@ class Messenger final : public wire::Node {
   void on_report(Instant now, const std::string& name, Line& line, wire::OrderReport& report);
   [[nodiscard]] Findings findings_at(const std::string& name) const;
   [[nodiscard]] bool is_settled(Instant now, const std::string& site) const;
+  void review(Instant now, const std::string& name, Site& site);
 
   wire::Network& network_;
   std::map<std::string, Site> sites_;
+  std::map<LinkId, Place> places_;
   Errand errand_;
+  std::size_t unsettled_ = 0;      // Sites.
+  Instant last_settled_ = kNever;  // Of those that it visits.
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
   Instant began_;

@@ -435,3 +435,16 @@ def test_sites_that_left_in_turn_return_to_a_keys_revocation_and_its_new_weight(
         (office.hub.folder / file.name).rename(file)
     assert "weight 3" in office.keys("issue", "region", "zone")
     assert entry(office, "hull", "zone")["revoked"] == entry(office, "leeds", "zone")["revoked"] > 0
+
+
+def test_a_model_is_rolled_back_while_a_site_is_out_of_reach(office):
+    robot = office["leeds"].robot().drives()
+    office.give("model", "bad", "--all", "--force", "--wait")
+    office.cut("york")
+    back = office("model", "nav/1", "--all", "--why", "back", "--timeout", 3, exit=5)
+    assert back["saved_by"] == ["leeds/relay-0"]
+    assert "at york, it is NOT known to have arrived" in back["problems"][-1]
+    robot.drives()
+    office.cut("york", False)
+    office("repeat", back["id"])
+    office["york"].robot().drives()
