@@ -29,7 +29,15 @@ std::string time_of(const wire::Signature& signature) {
 }
 
 Json json_of(const wire::Signature& signature) {
-  return {{"by", signature.by()}, {"why", signature.why()}, {"at", time_of(signature)}};
+  return {{"by", signature.by()},
+          {"why", signature.why()},
+          {"at", orders::unix_ms_of(signature) ? Json(time_of(signature)) : Json()}};
+}
+
+wire::Signature first_signature_of(const wire::Order& order) {
+  wire::Signature signature = order.given();
+  signature.set_by(orders::giver_of(order));
+  return signature;
 }
 
 Json json_of(const wire::Order& order) {
@@ -45,8 +53,10 @@ Json json_of(const wire::Order& order) {
   if (!robots.names().empty()) json["robots"] = robots.names();
   if (robots.has_hundredths()) json["percent"] = robots.hundredths() / 100.0;
   if (orders::has_area(order)) json["area"] = robots.area();
-  json.update(json_of(order.given()));
-  if (!order.first_by().empty()) json["first_by"] = order.first_by();
+  json.update(json_of(first_signature_of(order)));
+  if (order.first_by().empty()) return json;
+  json["first_by"] = order.first_by();
+  json["copied_by"] = order.given().by();
   return json;
 }
 
@@ -57,7 +67,8 @@ std::string words_of(const wire::Order& order) {
 }
 
 std::string words_of(std::string_view deed, const wire::Signature& signature) {
-  return fmt::format("  {} by {} at {}{}{}\n", deed, signature.by(), time_of(signature),
+  return fmt::format("  {} by {}{}{}{}\n", deed, signature.by(),
+                     orders::unix_ms_of(signature) ? " at " + time_of(signature) : "",
                      signature.why().empty() ? "" : ": ", signature.why());
 }
 
@@ -200,18 +211,44 @@ void check_names(const Round& round, Reply& reply) {
   }
 }
 
+// At the sites where it is in force.
+std::set<std::string> overriders_of(const wire::Order& order, const Round& reading) {
+  std::set<std::string> ids;
+  for (const orders::Findings& site : reading.sites) {
+    if (site.book.find(orders::id_of(order)) == nullptr) continue;
+    for (const wire::Order& other : site.book.orders()) {
+      if (orders::overrides(other, order)) ids.insert(orders::id_text(other));
+    }
+  }
+  return ids;
+}
+
+// The roll call does not say who is in another order's area, so such an order may override it.
+std::optional<std::string> override_at(const orders::Findings& site, const wire::Order& order,
+                                       const std::string& robot) {
+  for (const wire::Order& other : site.book.orders()) {
+    if (!orders::overrides(other, order) || !orders::selects(other, robot)) continue;
+    return fmt::format("order {} overrides it{}", orders::id_text(other),
+                       orders::has_area(other) ? " within an area" : "");
+  }
+  return {};
+}
+
 void add_roll_call(const Round& round, Reply& reply, Json& json) {
   Json obeying = Json::array();
   Json others = Json::array();
   std::string named;
+  bool any_overridden = false;
   for (const orders::Findings& site : round.sites) {
     for (const auto& [own_name, robot] : site.robots) {
       const std::string name = name_at(site, own_name);
-      if (robot.state() == Answering::OBEYS) {
+      const auto overridden = override_at(site, *round.errand.give, own_name);
+      if (robot.state() == Answering::OBEYS && !overridden) {
         obeying.push_back(name);
         continue;
       }
-      const std::string excuse = excuse_of(robot, round.errand);
+      const std::string excuse = overridden.value_or(excuse_of(robot, round.errand));
+      any_overridden |= overridden.has_value();
       others.push_back({{"robot", name}, {"why", excuse}});
       named += fmt::format("  {}: {}\n", name, excuse);
       if (!round.errand.wait && robot.state() == Answering::TOO_OLD) {
@@ -228,6 +265,10 @@ void add_roll_call(const Round& round, Reply& reply, Json& json) {
   if (round.errand.skips.empty()) check_names(round, reply);
   if (all == 0 && reply.problems.empty()) {
     reply.problems.emplace_back("the order is for none of the robots that the relays hear now");
+  }
+  if (any_overridden) {
+    reply.problems.emplace_back("a later order for a model overrides this one");
+    if (round.errand.wait) reply.outcome = std::max(reply.outcome, Reply::Outcome::kNotObeyed);
   }
   if (!round.errand.wait) return;
   reply.text += fmt::format("{} of {} robots obey.\n{}", obeying.size(), all, named);
@@ -343,17 +384,26 @@ Reply reply_to_list(const Round& reading) {
   }
   std::multimap<std::int64_t, Listed> all;  // The oldest first.
   for (const Listed& one : std::views::values(by_id))
-    all.emplace(one.entry.order().given().unix_ms(), one);
+    all.emplace(one.entry.order().has_given()
+                    ? orders::unix_ms_of(one.entry.order().given()).value_or(INT64_MAX)
+                    : 0,
+                one);
   Reply reply;
   check_reading(reading, reply);
   Json list = Json::array();
   for (const auto& [entry, sites] : std::views::values(all)) {
     Json& json = list.emplace_back(json_of(entry.order()));
     reply.text += words_of(entry.order()) + '\n';
-    if (entry.order().has_given()) reply.text += words_of("given", entry.order().given());
+    if (entry.order().has_given())
+      reply.text += words_of("given", first_signature_of(entry.order()));
     if (entry.has_lifted()) {
       json[sites.empty() ? "lifted" : "lifted_in_part"] = json_of(entry.lifted());
       reply.text += words_of(sites.empty() ? "lifted" : "lifted ONLY IN PART", entry.lifted());
+    }
+    if (const auto later = overriders_of(entry.order(), reading); !later.empty()) {
+      json["overridden_by"] = later;
+      reply.text += fmt::format("  overridden by {}, for the robots that both are for\n",
+                                fmt::join(later, ", "));
     }
     if (sites.empty() || sites.front().empty()) continue;
     json["in_force_at"] = sites;

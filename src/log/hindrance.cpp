@@ -49,7 +49,7 @@ constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
     {Hindrance::STOP_SOURCE_REMOTE, "a stop node is on another computer, so run it on the robot"},
     {Hindrance::RESTRAINT_UNSAVED,
      "a limit, hold or stop cannot be saved, so a restart would lift it; mend the log's disk"},
-    {Hindrance::HELD, "it is held in traffic"},
+    {Hindrance::HELD, "it is held"},
     {Hindrance::FRAMES_TOO_LARGE,
      "its frames are too large, with their goal image and state; the robot's console has the size"},
     {Hindrance::AWAITS_NODES,

@@ -215,11 +215,6 @@ std::string_view site_of(const Overview& fleet) {
   return fleet.states.relays(0).site().name();
 }
 
-bool has_place(const RobotState& robot) {
-  const wire::Telemetry& told = robot.telemetry();
-  return told.has_x_m() && std::isfinite(told.x_m() + told.y_m());
-}
-
 }  // namespace
 
 Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {

@@ -1,10 +1,12 @@
 #include "ops/names.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
+#include <cmath>
 #include <iterator>
+#include <span>
 
 namespace leash::ops {
 
@@ -36,6 +38,11 @@ bool has_task(const RobotState& robot) {
 
 bool should_work(const RobotState& robot) {
   return has_task(robot) || (robot.restarts() && !robot.has_sign_off());
+}
+
+bool has_place(const RobotState& robot) {
+  const wire::Telemetry& told = robot.telemetry();
+  return told.has_x_m() && std::isfinite(told.x_m() + told.y_m());
 }
 
 double speed_of(const RobotState& robot) {
@@ -79,6 +86,12 @@ std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay) {
 
 std::string counted(std::size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string some_of(const std::vector<std::string_view>& names) {
+  const std::size_t shown = std::min<std::size_t>(names.size(), 3);
+  const std::string text = as_text(fmt::to_string(fmt::join(std::span(names).first(shown), ", ")));
+  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
 }
 
 std::string rough_time(double seconds) {

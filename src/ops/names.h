@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ops/state.pb.h"
 #include "relay/view.h"
@@ -73,6 +74,7 @@ bool waits_for_slot(const RobotState& robot);
 bool has_task(const RobotState& robot);
 // It has a task, or keeps restarting, which drops its tasks.
 bool should_work(const RobotState& robot);
+bool has_place(const RobotState& robot);
 // By its odometry, or else by its commands.
 double speed_of(const RobotState& robot);
 std::uint64_t millimetres_in(const wire::Telemetry& telemetry);
@@ -89,6 +91,8 @@ std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay);
 
 // Such as "1 robot" and "12 robots".
 std::string counted(std::size_t count, std::string_view noun);
+// Such as "a, b, c and 7 more".
+std::string some_of(const std::vector<std::string_view>& names);
 // Such as "40 s", "12 min" and "3.5 h".
 std::string rough_time(double seconds);
 

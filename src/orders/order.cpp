@@ -98,6 +98,11 @@ bool selects(const wire::Order& order, const std::string& robot) {
          stable_hash(robot, stable_hash("percent")) % kHundredthsOfAll < robots.hundredths();
 }
 
+bool overrides(const wire::Order& order, const wire::Order& other) {
+  return order.kind() == wire::Order::MODEL && other.kind() == wire::Order::MODEL &&
+         std::pair(order.rank(), id_of(order)) > std::pair(other.rank(), id_of(other));
+}
+
 wire::Order joining_hold(const std::string& site, std::uint32_t series) {
   wire::Order order;
   order.mutable_id()->set_series(series);

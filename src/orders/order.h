@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -41,6 +42,17 @@ inline bool holds(const wire::Order& order) {
 }
 inline bool restrains(const wire::Order& order) {
   return holds(order) || order.kind() == wire::Order::LIMIT;
+}
+
+// Both are for a model, and a robot that both bind follows the first.
+bool overrides(const wire::Order& order, const wire::Order& other);
+// A copy is signed by whoever took it to the site.
+inline const std::string& giver_of(const wire::Order& order) {
+  return order.first_by().empty() ? order.given().by() : order.first_by();
+}
+// A joining hold has no date, since each relay must make the same bytes of it.
+inline std::optional<std::int64_t> unix_ms_of(const wire::Signature& signature) {
+  return signature.unix_ms() == 0 ? std::nullopt : std::optional(signature.unix_ms());
 }
 
 // A site that joins a region gives itself this hold, since it may lack the region's orders.

@@ -32,8 +32,8 @@ std::uint64_t fault_in(const orders::Set& set) {
 std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
   const bool limits = order.kind() == wire::Order::LIMIT;
   if (!limits && !orders::holds(order)) return {};
-  const std::string about =
-      fmt::format("{} by {}: {}", orders::id_text(order), order.given().by(), order.given().why());
+  const std::string about = fmt::format("{} by {}: {}", orders::id_text(order),
+                                        orders::giver_of(order), order.given().why());
   const auto um_s = std::min<std::uint32_t>(limits ? order.limit_um_s() : 0, guard::kNoSpeedLimit);
   return orders::Restraint{
       {orders::Source::kOperator, limits ? orders::Effect::kLimit : orders::Effect::kHold, about},
@@ -106,7 +106,7 @@ void Obedience::review(Instant now) {
   const wire::Order* model = nullptr;
   for (const wire::Order& order : binding_) {
     if (order.kind() != wire::Order::MODEL) continue;
-    if (model == nullptr || order.rank() >= model->rank()) model = &order;
+    if (model == nullptr || orders::overrides(order, *model)) model = &order;
   }
   const auto pin = model ? std::optional(Pin{model->version(), model->fallback()}) : std::nullopt;
   if (std::exchange(pin_, pin) != pin) on_pin_(now);
@@ -142,7 +142,7 @@ void Obedience::log(Instant now, const std::vector<wire::Order>& orders) {
     log::Orders::Order& entry = *record.add_orders();
     entry.set_id(orders::id_text(order));
     entry.set_what(orders::describe_action(order));
-    entry.set_by(order.given().by());
+    entry.set_by(orders::giver_of(order));
     entry.set_why(order.given().why());
   }
   pilot_.note_orders(now, std::move(record));

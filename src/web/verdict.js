@@ -4,6 +4,7 @@
 const VERDICTS = {
   well: 'Well', short: 'Well, taking turns', unknown: 'Not known', warning: 'Warning', fault: 'Fault',
 };
+const STANDINGS = { obeyed: 'good', not_obeyed: 'bad', unknown: 'warn' };
 const OLD_AFTER_S = 4;
 
 let site = null;  // The one that the page shows, if that has a name.
@@ -57,13 +58,14 @@ function keepFresh(refresh) {
 // `robotOf` makes what stands for a robot's name.
 function showOrders(orders, robotOf = (name) => name) {
   byId('orders').hidden = orders.length === 0;
-  patch(byId('orders-list'), ...orders.map((order) => html('li', { 'data-key': order.id },
+  const holds = orders.filter(({ verb }) => verb === 'hold').length;
+  patch(byId('orders-count'), number(orders.length),
+    holds > 0 ? `, with ${number(holds)} hold${holds === 1 ? '' : 's'}` : '');
+  patch(byId('orders-list'), ...[...orders].reverse().map((order) => html('li', { 'data-key': order.id },
     html('b', {}, order.what), `: ${order.whom}. ${order.by}: “${order.why}” `,
-    html('span', { class: order.not_obeying > 0 ? 'bad' : order.stale ? 'warn' : 'good' },
-      `${number(order.obeying)} of ${number(order.obeying + order.not_obeying)} robots obey.`,
-      order.stale ? ' That is as last heard.' : ''),
-    html('span', { class: 'soft' },
-      ` ${order.id}, since ${new Date(1000 * order.unix_s).toLocaleString()}`),
+    html('span', { class: STANDINGS[order.standing] ?? 'soft' }, order.words),
+    html('span', { class: 'soft' }, ` ${order.id}`,
+      order.unix_s === null ? '' : `, since ${new Date(1000 * order.unix_s).toLocaleString()}`),
     ...order.not_obeying === 0 ? [] : [html('details', {}, html('summary', {}, 'Not known to obey'),
       ...order.not_obeying_robots.map((name) =>
         html('span', { 'data-key': name }, robotOf(name), ' ')))])));

@@ -34,12 +34,13 @@ def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 
           dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
           just_woke: bool = False, low_disks: int = 0, limited: int = 0, slowed: bool = False,
           signed_off: bool = False, ordered: bool = False, judged: bool = False,
-          rolling: int = 0) -> bytes:
+          rolling: int = 0, orders: int = 0) -> bytes:
     """The last robots by name are halted. The first have any other trouble, or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
     if ordered:
         parts.append(hold_on_half())
+    parts.append(limits_and_then_a_hold(orders))
     if judged:
         parts.append(versions_side_by_side())
     if short:
@@ -76,6 +77,13 @@ def hold_on_half() -> bytes:
     robots = (field(4, field(1, f'r{how}') + field(3, 1) + field(how, '00000000-7'))
               for how in (270, 271))
     return field(270, order) + b''.join(robots)
+
+
+def limits_and_then_a_hold(count: int) -> bytes:
+    """Part of a relay's state: so many orders for all robots, a second apart."""
+    return b''.join(field(270, field(1, field(2, 100 + i)) + field(2, int(i < count - 1))
+                          + field(4, field(2, f'reason {i}') + field(3, 10**12 + 1000 * i)))
+                    for i in range(count))
 
 
 def versions_side_by_side() -> bytes:

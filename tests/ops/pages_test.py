@@ -420,6 +420,13 @@ class Pages(unittest.TestCase):
             self.state = before
             self.until(f'byId("orders").hidden && {shaded} < 0.05')
 
+    def test_the_newest_order_comes_first_under_a_count_and_none_is_green_for_nobody(self) -> None:
+        with self.watching(4, orders=11) as url:
+            self.wait_for('orders', 'Orders in force: 11, with 1 hold')
+            self.assertRegex(self.text('orders-list'), '^hold: all robots. : “reason 10”')
+            self.assertEqual(self.count('#orders .good'), 0)
+            self.expect_sound('many-orders.png', url)
+
     def test_each_robot_that_does_not_obey_is_listed_and_its_panel_names_the_order(self) -> None:
         with self.watching(4, ordered=True) as url:
             self.wait_for('orders-list', '1 of 2 robots obey')

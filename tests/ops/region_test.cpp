@@ -79,6 +79,49 @@ TEST_F(Pooled, ADeadPoolIsNoCutLine) {
   for (const Json& site : json["sites"]) EXPECT_EQ(site["line"], "silent");
 }
 
+TEST_F(Pooled, ADeadPoolIsOneFindingAndShowsWithItsLostSlots) {
+  each_robot([](RobotState& robot) {
+    robot.set_motion(wire::WAITING);
+    robot.set_cause(wire::NO_SERVERS);
+    robot.set_waited_ms(5000);
+  });
+  next();
+  for (const char* pool : {"", "zone"}) {
+    first_servers(20, [&](ServerState& server) {
+      server.set_pool(pool);
+      server.set_silent_ms(4000);
+    });
+    const Json json = region_after([] {});
+    EXPECT_EQ(json["findings"].size(), 1) << json["findings"];
+    EXPECT_THAT(json["verdict"].dump(), testing::HasSubstr("has lost 20 of its 20 slots"));
+    ASSERT_EQ(json["pools"].size(), 1);
+    EXPECT_EQ(json["pools"][0]["lost_slots"], 20);
+  }
+}
+
+TEST_F(Pooled, SilentRobotsCountInASitesRankAndItsShareWithAPlan) {
+  const auto silence = [](States states, int count, wire::Motion motion) {
+    for (int i = 0; i < count; ++i) {
+      RobotState& robot = *states.mutable_relays(i % 2)->mutable_robots(i / 2);
+      robot.set_silent_ms(4000);
+      robot.set_motion(motion);
+    }
+    return Poll{states};
+  };
+  each_robot([](RobotState& robot) {
+    robot.mutable_rates()->set_wanting_share(1);
+    robot.mutable_rates()->set_fresh_share(1);
+  });
+  for (const wire::Motion motion : {wire::DRIVING, wire::PARKED}) {
+    Region region;
+    region.update(
+        now_, 0, {{"aston", silence(states_, 12, motion)}, {"york", silence(states_, 30, motion)}});
+    const Json worst = region_json(region)["sites"][0];
+    EXPECT_EQ(worst["name"], "york");
+    EXPECT_EQ(worst["fresh_share"], motion == wire::DRIVING ? 0.25 : 1);
+  }
+}
+
 TEST_F(Pooled, AnotherSitesOtherPoolShowsNoCutLine) {
   const Json json = region_after([&] {
     first_servers(20, [](ServerState& server) {

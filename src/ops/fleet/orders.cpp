@@ -5,90 +5,67 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
-#include <utility>
 
-#include "log/hindrance.h"
-#include "ops/fleet/trouble.h"
+#include "ops/fleet/obedience.h"
 #include "orders/order.h"
 
 namespace leash::ops {
 namespace {
 
 constexpr int kDisobedientNamed = 10;
-constexpr std::uint64_t kCatchesUpWithinMs = 5000;
 
-struct InForce {
-  const wire::Order* order = nullptr;
-  std::size_t obeying = 0;
-  std::vector<std::string> others;
-  std::set<std::string> lacking;  // Relays that steer without it.
-  bool is_stale = false;          // It was in force when a relay last knew.
-};
-
-// A relay that lacks the order knows only which of its robots obey it, and a robot that fell silent
-// before the order has said nothing of it. Either may be anywhere.
-void add_uncounted_robots(const Overview& fleet, InForce& one) {
-  const std::string id = orders::id_text(*one.order);
-  for (const auto& [name, robot] : fleet.registry.robots()) {
-    const RobotState& state = robot.state;
-    if (state.has_sign_off() || (is_heard(state) && !one.lacking.contains(robot.relay))) continue;
-    if (orders::selects(*one.order, name) &&
-        std::ranges::count(state.obeys(), id) + std::ranges::count(state.disobeys(), id) == 0) {
-      one.others.push_back(as_text(name));
-    }
-  }
-}
-
-// Its commands are at rest, and its wheels are not.
-bool rolls_on(const RobotState& robot) {
-  const int hindrance = robot.telemetry().hindrance();
-  return (log::is_base_fault(hindrance) || hindrance == log::Hindrance::BASE_ASTRAY) &&
-         robot.rates().metres_per_s() == 0 && robot.rates().measured_m_s() > 0;
-}
-
-std::vector<InForce> in_force(const Overview& fleet) {
-  std::map<std::string, InForce> by_id;
-  std::set<std::string> steering;
-  for (const RelayState& relay : fleet.states.relays()) {
-    if (!relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) steering.insert(relay.name());
-  }
-  for (const RelayState& relay : fleet.states.relays()) {
-    for (const wire::Order& order : relay.orders()) {
-      InForce& one = by_id[orders::id_text(order)];
-      if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
-      one.lacking.erase(relay.name());
-    }
-  }
-  for (const wire::Order& order : fleet.states.last_orders()) {
-    InForce& one = by_id[orders::id_text(order)];
-    if (one.order == nullptr) one = {.order = &order, .is_stale = true};
-  }
-  for (const auto& [name, robot] : fleet.registry.robots()) {
-    if (robot.state.has_sign_off()) continue;
-    for (const std::string& id : robot.state.obeys()) {
-      InForce& one = by_id[id];
-      if (one.order != nullptr && orders::holds(*one.order) && rolls_on(robot.state)) {
-        one.others.push_back(as_text(name));
-      } else {
-        ++one.obeying;
-      }
-    }
-    for (const std::string& id : robot.state.disobeys()) by_id[id].others.push_back(as_text(name));
-  }
-  std::vector<InForce> all;
-  for (InForce& one : std::views::values(by_id)) {
-    if (one.order == nullptr) continue;
-    add_uncounted_robots(fleet, one);
-    all.push_back(std::move(one));
-  }
-  std::ranges::stable_sort(all, {},
-                           [](const InForce& one) { return one.order->given().unix_ms(); });
-  return all;
-}
-
-std::string first_of(const std::vector<std::string>& names) {
+std::string first_of(const auto& names) {
   return fmt::format("{}{}", fmt::join(std::views::take(names, kDisobedientNamed), ", "),
                      names.size() > kDisobedientNamed ? " and more" : "");
+}
+
+std::string count_in_words(const InForce& one) {
+  const std::size_t bound = one.obeying + one.others.size();
+  std::vector<std::string> parts;
+  if (bound > 0) parts.push_back(fmt::format("{} of {} robots obey.", one.obeying, bound));
+  if (one.overridden > 0) {
+    parts.push_back(fmt::format("It is overridden by {} for {}.", first_of(one.overriders),
+                                counted(one.overridden, bound > 0 ? "more robot" : "robot")));
+  }
+  if (parts.empty()) parts.emplace_back("It binds none of the robots that are known here.");
+  if (one.unplaced > 0) {
+    parts.push_back(fmt::format("For want of a position, it binds {} anywhere.",
+                                counted(one.unplaced, "robot")));
+  }
+  if (!one.unmatched.empty()) parts.push_back("No robot fits " + first_of(one.unmatched) + ".");
+  if (!one.uncounted.empty())
+    parts.push_back("Robots at " + first_of(one.uncounted) +
+                    " may not be counted, and MAY NOT OBEY.");
+  if (one.is_stale) parts.emplace_back("That is as last heard.");
+  return fmt::to_string(fmt::join(parts, " "));
+}
+
+const char* standing_of(const InForce& one) {
+  if (!one.others.empty()) return "not_obeyed";
+  if (one.is_stale || !one.uncounted.empty() || !one.unmatched.empty()) return "unknown";
+  if (one.obeying > 0) return "obeyed";
+  return one.overridden > 0 ? "overridden" : "binds_none";
+}
+
+Json json_of(const InForce& one) {
+  const wire::Order& order = *one.order;
+  const std::optional<std::int64_t> unix_ms = orders::unix_ms_of(order.given());
+  return {{"id", orders::id_text(order)},
+          {"verb", orders::verb_of(order)},
+          {"what", as_text(orders::describe_action(order))},
+          {"whom", as_text(orders::describe_robots(order))},
+          {"site", as_text(order.robots().site())},
+          {"by", as_text(orders::giver_of(order))},
+          {"why", as_text(order.given().why())},
+          {"unix_s", unix_ms ? Json(*unix_ms / 1000) : Json()},
+          {"area", order.robots().area()},
+          {"standing", standing_of(one)},
+          {"words", count_in_words(one)},
+          {"obeying", one.obeying},
+          {"not_obeying", one.others.size()},
+          {"not_obeying_robots", one.others},
+          {"overridden", one.overridden},
+          {"stale", one.is_stale}};
 }
 
 // By id, the robots that obey each order which no relay has.
@@ -104,10 +81,6 @@ std::map<std::string, std::vector<std::string>> foreign_orders(const Overview& f
   return robots;
 }
 
-bool knows_its_orders(const SiteSums& site) {
-  return !std::ranges::all_of(site.fleet->states.relays(), &RelayState::catching_up);
-}
-
 }  // namespace
 
 void add_orders(const relay::OrdersView& orders, RelayState& state) {
@@ -119,71 +92,28 @@ void add_orders(const relay::OrdersView& orders, RelayState& state) {
 
 Json orders_json(const Overview& fleet) {
   Json list = Json::array();
-  for (const auto& [order, obeying, others, lacking, is_stale] : in_force(fleet)) {
-    list.push_back({{"id", orders::id_text(*order)},
-                    {"verb", orders::verb_of(*order)},
-                    {"what", as_text(orders::describe_action(*order))},
-                    {"whom", as_text(orders::describe_robots(*order))},
-                    {"site", as_text(order->robots().site())},
-                    {"by", as_text(order->given().by())},
-                    {"why", as_text(order->given().why())},
-                    {"unix_s", order->given().unix_ms() / 1000},
-                    {"area", order->robots().area()},
-                    {"obeying", obeying},
-                    {"not_obeying", others.size()},
-                    {"not_obeying_robots", others},
-                    {"stale", is_stale}});
-  }
+  for (const InForce& one : in_force(fleet)) list.push_back(json_of(one));
   return list;
 }
 
 Json orders_json(const Region& region) {
-  Json all = Json::array();
-  for (const SiteSums& site : region.sites()) {
-    for (Json& order : orders_json(*site.fleet)) {
-      const Json robots = std::exchange(order["not_obeying_robots"], Json::array());
-      auto known = std::find_if(all.begin(), all.end(),
-                                [&](const Json& one) { return one["id"] == order["id"]; });
-      if (known == all.end()) {
-        order["in_force_at"] = Json::array();
-        known = all.insert(all.end(), order);
-      } else {
-        for (const char* count : {"obeying", "not_obeying"}) {
-          (*known)[count] = (*known)[count].get<std::size_t>() + order[count].get<std::size_t>();
-        }
-      }
-      for (const Json& robot : robots) {
-        (*known)["not_obeying_robots"].push_back(site.name + "/" + robot.get<std::string>());
-      }
-      if (order["stale"] == true) continue;
-      (*known)["stale"] = false;
-      (*known)["in_force_at"].push_back(site.name);
-    }
-  }
-  for (Json& order : all) {
-    const std::set<std::string> sites = order["in_force_at"];
-    if (!order["site"].get<std::string>().empty()) continue;
-    std::set<std::string> lacking, unknown;
-    for (const SiteSums& site : region.sites()) {
-      if (!sites.contains(site.name))
-        (knows_its_orders(site) ? lacking : unknown).insert(site.name);
-    }
+  Json list = Json::array();
+  for (const InForce& one : in_force(region.sites())) {
+    Json& order = list.emplace_back(json_of(one));
+    order["in_force_at"] = one.sites;
     auto& whom = order["whom"].get_ref<std::string&>();
-    if (!lacking.empty()) whom += fmt::format(", but NOT at {}", fmt::join(lacking, ", "));
-    if (!unknown.empty()) whom += fmt::format(" (not known at {})", fmt::join(unknown, ", "));
+    if (!one.lacking.empty()) whom += ", but NOT at " + first_of(one.lacking);
+    if (!one.unknown_at.empty()) whom += " (not known at " + first_of(one.unknown_at) + ")";
   }
-  return all;
+  return list;
 }
 
 std::string orders_text(const Json& orders) {
   std::string text;
   for (const Json& order : orders) {
     const auto word = [&](const char* key) { return order[key].get<std::string>(); };
-    const std::size_t obeying = order["obeying"];
-    text += fmt::format("Order     {}  {}: {}. By {}: {}. {} of {} robots obey.{}\n", word("id"),
-                        word("what"), word("whom"), word("by"), word("why"), obeying,
-                        obeying + order["not_obeying"].get<std::size_t>(),
-                        order["stale"] == true ? " That is as last heard." : "");
+    text += fmt::format("Order     {}  {}: {}. By {}: {}. {}\n", word("id"), word("what"),
+                        word("whom"), word("by"), word("why"), word("words"));
   }
   return text;
 }
@@ -207,23 +137,24 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
            fmt::format("{} cannot save orders: {}.", name, as_text(relay.orders_unsaved()))});
     }
   }
-  for (const auto& [order, obeying, others, lacking, is_stale] : in_force(fleet)) {
-    if (is_stale) continue;
-    if (!lacking.empty()) {
+  for (const InForce& one : in_force(fleet)) {
+    if (one.is_stale) continue;
+    const wire::Order* order = one.order;
+    if (!one.lacking.empty()) {
       findings.push_back(
           {Level::kWarning, "orders_differ",
            fmt::format("Order {} ({}) is not in force at {}. The relays are cut off from each "
                        "other.",
                        orders::id_text(*order), as_text(orders::describe_action(*order)),
-                       as_text(first_of({lacking.begin(), lacking.end()})))});
+                       as_text(first_of(one.lacking)))});
     }
-    if (others.empty()) continue;
+    if (one.others.empty()) continue;
     findings.push_back(
         {Level::kWarning, "order_not_obeyed",
          fmt::format(
              "Order {} ({}) is not known to be obeyed by {}: {}.{}", orders::id_text(*order),
-             as_text(orders::describe_action(*order)), counted(others.size(), "robot"),
-             first_of(others),
+             as_text(orders::describe_action(*order)), counted(one.others.size(), "robot"),
+             first_of(one.others),
              orders::holds(*order) ? "" : " A robot that is too old to obey it gets no plans.")});
   }
   for (const auto& [id, robots] : foreign_orders(fleet)) {
@@ -232,6 +163,22 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
          fmt::format("Order {0}, which no relay here has, binds {1}: {2}. If it is from another "
                      "cluster, end it with `leash order lift {0} --force`.",
                      as_text(id), counted(robots.size(), "robot"), first_of(robots))});
+  }
+  return findings;
+}
+
+std::vector<Finding> judge_names_in_orders(const std::vector<SiteSums>& sites) {
+  std::vector<Finding> findings;
+  const bool alone = sites.size() == 1 && sites[0].name.empty();
+  for (const InForce& one : alone ? in_force(*sites[0].fleet) : in_force(sites)) {
+    if (one.unmatched.empty() || one.is_stale || !one.uncounted.empty()) continue;
+    findings.push_back(
+        {Level::kWarning, "order_fits_no_robot",
+         fmt::format(
+             "Order {} ({}) names {}, which fits no robot that is known. If that is a slip, "
+             "the robot that was meant is NOT bound.",
+             orders::id_text(*one.order), as_text(orders::describe_action(*one.order)),
+             first_of(one.unmatched))});
   }
   return findings;
 }
@@ -259,7 +206,7 @@ void compare_orders(std::vector<SiteSums>& sites) {
           {Level::kFault, "orders_differ",
            fmt::format("Order {0} ({1}) is for the whole region, and is in force at {2}, but not "
                        "here. Run `leash order repeat {0}`, or `leash order lift {0}`.",
-                       id, spread.action, first_of({spread.sites.begin(), spread.sites.end()}))});
+                       id, spread.action, first_of(spread.sites))});
     }
   }
 }

@@ -26,6 +26,9 @@ Figures figures_of(const Registry& registry, bool any_unheard) {
   Figures figures;
   for (const auto& [name, entry] : registry.robots()) {
     const RobotState& robot = entry.state;
+    // It had somewhere to go, and no plan can reach it.
+    if (state_of(robot) == kUnheard && !robot.out_of_sight() && robot.motion() != wire::PARKED)
+      ++wanting;
     if (!is_heard(robot)) continue;
     ++heard;
     if (robot.telemetry().timed_stops() > 0) {

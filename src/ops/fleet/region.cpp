@@ -16,6 +16,11 @@ namespace {
 // A site that was cut off may take a server for dead for so long.
 constexpr Duration kDrainKeptFor = 24h;
 
+constexpr auto kEffectsOfFewerServers =
+    std::to_array<std::string_view>({"pools_silent", "pool_too_short", "long_waits"});
+constexpr auto kEffectsOfNoServers = std::to_array<std::string_view>(
+    {"no_servers", "servers_unheard", "robots_without_plans", "robots_creeping", "stalled"});
+
 std::pair<std::string, std::string> split_site(std::string_view given) {
   const std::size_t equals = given.find('=');
   if (equals == given.npos) return {"", std::string(given)};
@@ -50,8 +55,41 @@ void for_each_server(Polls& round, const auto& visit) {
 // What is not known ranks as bad.
 auto badness_of(const SiteSums& site) {
   const Overview& fleet = *site.fleet;
+  const double unplanned =
+      1 - fleet.figures.fresh_share.value_or(fleet.robots_with_tasks > 0 ? 0 : 1);
+  const double silent = static_cast<double>(fleet.robots_by_state[kUnheard]) /
+                        static_cast<double>(std::max<std::size_t>(fleet.robots, 1));
   return std::tuple(site.findings().front().level, fleet.relays.empty(),
-                    -fleet.figures.fresh_share.value_or(fleet.robots_with_tasks > 0 ? 0 : 1));
+                    std::max(unplanned, silent));
+}
+
+// Its relays answer, and neither it nor any other site hears its shared servers.
+bool has_silent_pools(const SiteSums& site) { return site.fleet->line.state == Line::kSilent; }
+
+bool follows_from_silent_pools(const Finding& finding, const SiteSums& site) {
+  if (!has_silent_pools(site)) return false;
+  const auto is_own = [](const ServerState* server) { return !server->shared(); };
+  return std::ranges::count(kEffectsOfFewerServers, finding.cause) > 0 ||
+         (std::ranges::none_of(site.fleet->servers, is_own) &&
+          std::ranges::count(kEffectsOfNoServers, finding.cause) > 0);
+}
+
+std::optional<Finding> judge_shared_pools(const std::vector<SiteSums>& sites,
+                                          const std::map<std::string, PoolSums>& pools) {
+  const std::string losses = losses_of(pools);
+  std::vector<std::string_view> silent;
+  for (const SiteSums& site : std::views::filter(sites, has_silent_pools))
+    silent.push_back(site.name);
+  if (silent.empty()) {
+    if (losses.empty()) return {};
+    return Finding{level_of_losses(pools), "capacity_lost", losses};
+  }
+  return Finding{
+      Level::kFault, "pools_silent",
+      fmt::format(
+          "No shared server is heard at {}. The servers are all down, are cut off, or have no key "
+          "that is taken.{}{}",
+          some_of(silent), losses.empty() ? "" : " ", losses)};
 }
 
 }  // namespace
@@ -192,32 +230,40 @@ std::map<std::string, PoolSums> Region::sum_pools() const {
     for (const auto& [name, server] : monitor.fleet().registry.servers()) {
       if (!server.state.shared()) continue;
       // Such a site cannot tell which have died since.
-      if (monitor.fleet().line.is_down() && health_of(server.state) == kServerUnheard) continue;
+      if (monitor.fleet().line.state == Line::kCut && health_of(server.state) == kServerUnheard)
+        continue;
       const ServerState*& best = by_name[name];
       if (best == nullptr || server.state.silent_ms() < best->silent_ms()) best = &server.state;
     }
   }
   const auto each = std::views::values(by_name);
   std::map<std::string, PoolSums> pools = pools_of(std::vector(each.begin(), each.end()));
+  // Those with keys of their own are no replicas, and have no successors.
+  for (const ServerState* server : each) {
+    if (!server->pool().empty() || server->leaving()) continue;
+    if (PoolSums& pool = pools[pool_of(*server)]; pool.servers == 0) pool.lost += server->slots();
+  }
   for (const SiteSums& site : sites_) add_loans(site.fleet->states, pools);
   return pools;
 }
 
 void Region::sum_findings(const std::map<std::string, PoolSums>& pools) {
   findings_.clear();
-  const std::string losses = losses_of(pools);
-  shared_verdict_ = {Level::kWell, "none"};
-  if (!losses.empty()) {
-    findings_.push_back(shared_verdict_ = {level_of_losses(pools), "capacity_lost", losses});
+  const std::optional<Finding> of_pools = judge_shared_pools(sites_, pools);
+  if (of_pools) findings_.push_back(*of_pools);
+  for (Finding& finding : judge_names_in_orders(sites_)) {
+    alone() != nullptr ? monitors_.at("").add(finding) : findings_.push_back(finding);
   }
+  shared_verdict_ = findings_.empty() ? Finding{Level::kWell, "none"} : findings_.front();
   std::size_t robots = 0;
   for (SiteSums& site : sites_) {
     robots += site.fleet->robots;
     for (const Finding& finding : site.findings()) {
       const bool sets_level =
           &finding == &site.findings().front() && finding.level > shared_verdict_.level;
-      const bool is_repeat = finding.of_shared_pools && !losses.empty() && !sets_level;
-      if (finding.level == Level::kWell || is_repeat) continue;
+      const bool is_repeat = finding.of_shared_pools && of_pools && !sets_level;
+      if (finding.level == Level::kWell || is_repeat || follows_from_silent_pools(finding, site))
+        continue;
       findings_.push_back({finding.level, finding.cause, site.name + ": " + finding.words});
     }
   }

@@ -65,7 +65,7 @@ class Region {
     return pools_;
   }
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
-  // On the shared pools, which are no one site's.
+  // On the shared pools and the region's orders, which are no one site's.
   [[nodiscard]] const Finding& shared_verdict() const { return shared_verdict_; }
 
  private:

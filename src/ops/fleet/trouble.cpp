@@ -144,8 +144,18 @@ std::optional<Trouble> lack_of_plans(const RobotState& robot,
       true);
 }
 
-std::string words_for(int hindrance, const wire::Telemetry& telemetry) {
-  return fmt::format("{}{}{}", log::describe(static_cast<log::Hindrance::Reason>(hindrance)),
+std::string holder_of(const RobotState& robot) {
+  return robot.held_by().empty() ? "in traffic" : "by order " + as_text(robot.held_by());
+}
+
+std::string reason_in_words(int hindrance, const RobotState& robot) {
+  const std::string words(log::describe(static_cast<log::Hindrance::Reason>(hindrance)));
+  return hindrance == log::Hindrance::HELD ? words + " " + holder_of(robot) : words;
+}
+
+std::string words_for(int hindrance, const RobotState& robot) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  return fmt::format("{}{}{}", reason_in_words(hindrance, robot),
                      telemetry.note().empty() ? "" : "; ", as_text(telemetry.note()));
 }
 
@@ -173,9 +183,9 @@ std::optional<Trouble> halt_of(const RobotState& robot) {
     return Trouble{&robot, Trouble::kHalted, "its program restarts again and again"};
   }
   if (!has_task(robot) || telemetry.recurring_halt() == log::Hindrance::NONE) return std::nullopt;
-  return Trouble{&robot, Trouble::kHalted,
-                 "has not advanced a metre since it halted: " +
-                     words_for(telemetry.recurring_halt(), telemetry)};
+  return Trouble{
+      &robot, Trouble::kHalted,
+      "has not advanced a metre since it halted: " + words_for(telemetry.recurring_halt(), robot)};
 }
 
 std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<Versions>& served) {
@@ -278,18 +288,16 @@ bool is_brief_stop(const RobotState& robot) {
 
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;
-  std::string words = words_for(robot.telemetry().hindrance(), robot.telemetry());
+  std::string words = words_for(robot.telemetry().hindrance(), robot);
   for (const int other : robot.telemetry().other_hindrances()) {
-    words += fmt::format("; also, {}", log::describe(static_cast<log::Hindrance::Reason>(other)));
+    words += "; also, " + reason_in_words(other, robot);
   }
   return words;
 }
 
 std::optional<std::string> pause_of(const RobotState& robot) {
   if (state_of(robot) == kHeld) {
-    const std::string by =
-        robot.held_by().empty() ? "in traffic" : "by order " + as_text(robot.held_by());
-    return fmt::format("held {} for {}", by, rough_time(robot.held_ms() / 1e3));
+    return fmt::format("held {} for {}", holder_of(robot), rough_time(robot.held_ms() / 1e3));
   }
   if (!robot.has_sign_off()) return std::nullopt;
   const wire::SignOff& sign_off = robot.sign_off();
@@ -314,7 +322,7 @@ std::vector<std::string> notes_of(const RobotState& robot) {
   const int hindrance = telemetry.hindrance();
   if (state_of(robot) == wire::PARKED && hindrance != log::Hindrance::NONE &&
       hindrance != log::Hindrance::HELD && !halt_of(robot)) {
-    notes.push_back("could not drive now: " + words_for(hindrance, telemetry));
+    notes.push_back("could not drive now: " + words_for(hindrance, robot));
   } else if (!telemetry.note().empty()) {
     notes.push_back(as_text(telemetry.note()));
   }

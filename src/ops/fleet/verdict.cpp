@@ -6,7 +6,6 @@
 #include <map>
 #include <ranges>
 #include <set>
-#include <span>
 
 #include "log/record.pb.h"
 #include "ops/fleet/lateness.h"
@@ -26,7 +25,6 @@ constexpr double kOverloaded = 0.9;
 constexpr std::uint64_t kSettlingMs = 5000;
 constexpr std::uint32_t kStalledAfterMs = 3000;
 constexpr std::uint32_t kReasonComesMs = 1900;
-constexpr std::size_t kNamesInASentence = 3;
 constexpr auto kEffectsOfNoAir = std::to_array<std::string_view>(
     {"calls_late", "robots_without_plans", "robots_creeping", "stalled"});
 
@@ -36,13 +34,6 @@ struct ServerNames {
   std::array<Names, kServerHealths.size()> by_health;
   Names untried;  // Since they were benched.
 };
-
-// Such as "a, b, c and 7 more".
-std::string some_of(const Names& names) {
-  const std::size_t shown = std::min(names.size(), kNamesInASentence);
-  const std::string text = as_text(fmt::to_string(fmt::join(std::span(names).first(shown), ", ")));
-  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
-}
 
 std::string names_of(const std::vector<const Trouble*>& robots) {
   Names names;

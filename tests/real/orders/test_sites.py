@@ -448,3 +448,28 @@ def test_a_model_is_rolled_back_while_a_site_is_out_of_reach(office):
     office.cut("york", False)
     office("repeat", back["id"])
     office["york"].robot().drives()
+
+
+def test_a_new_site_gets_an_order_under_its_givers_name_and_its_own_hold_has_no_date(make_site):
+    office = Office(make_site, leeds=1)
+    limit = office.give("limit", 0.3, "--all")
+    office.plan("york")
+    office.issue("desk", "watcher")
+    office.start("york")
+    assert [order["at"] is None for order in office("list")] == [False, True]
+    assert "1970" not in office.run("list").stdout
+    office.watch()
+    robot = office["york"].robot().drives()
+    assert f"{limit} by desk" in robot.do("robot.restraints()")[0]
+    assert "By desk" in office["york"].status().stdout
+    office.cut("leeds")
+    [copy] = office("list", "--timeout", 2, exit=5)
+    assert (copy["by"], copy["copied_by"]) == ("desk", "watcher")
+
+
+def test_an_overridden_model_is_not_said_to_be_obeyed(office):
+    office["leeds"].robot().drives()
+    first, second = office.give("model", "bad", "--all", "--force"), office.give("model", "nav/1", "--all")
+    assert [order.get("overridden_by") for order in office("list")] == [[second], None]
+    assert office("repeat", first, "--wait", exit=4)["not_obeying"] == [
+        {"robot": "leeds/robot-1", "why": f"order {second} overrides it"}]

@@ -26,7 +26,7 @@ def test_a_hold_outlasts_a_kill_and_the_logs_folder(site):
     assert robot.do("robot.restraints()") == []
     robot.exit()
     shown = site.leash("log", "show", robot.log).stdout
-    assert "it is held in traffic (a hold from the robot's own software)" in shown
+    assert "it is held (a hold from the robot's own software)" in shown
 
 
 def test_a_robot_halts_while_its_limit_cannot_be_saved(make_site):

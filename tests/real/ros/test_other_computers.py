@@ -58,7 +58,7 @@ def test_its_restraints_outlast_local_lifts_and_a_restart_and_end_by_name(site):
     assert robot.drives(speed=0.5)
     robot.stop()
     shown = site.leash("log", "show", robot.log).stdout
-    assert "it is held in traffic (a hold from another computer, at 10.200.0.2)" in shown
+    assert "it is held (a hold from another computer, at 10.200.0.2)" in shown
 
 
 def test_its_stop_ends_by_name_and_its_task_names_the_park_that_it_ends(site):

@@ -1,0 +1,181 @@
+#include "ops/fleet/obedience.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "log/hindrance.h"
+#include "orders/order.h"
+
+namespace leash::ops {
+namespace {
+
+using ById = std::map<std::string, InForce>;
+
+// A relay that lacks the order knows only which of its robots obey it, and a robot that fell silent
+// before the order has said nothing of it. Either may be anywhere.
+void add_unasked_robots(const Overview& fleet, InForce& one) {
+  const std::string id = orders::id_text(*one.order);
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    const RobotState& state = robot.state;
+    if (state.has_sign_off() || (is_heard(state) && !one.lacking.contains(robot.relay))) continue;
+    if (orders::selects(*one.order, name) &&
+        std::ranges::count(state.obeys(), id) + std::ranges::count(state.disobeys(), id) == 0) {
+      one.others.push_back(as_text(name));
+    }
+  }
+}
+
+// Its commands are at rest, and its wheels are not.
+bool rolls_on(const RobotState& robot) {
+  const int hindrance = robot.telemetry().hindrance();
+  return (log::is_base_fault(hindrance) || hindrance == log::Hindrance::BASE_ASTRAY) &&
+         robot.rates().metres_per_s() == 0 && robot.rates().measured_m_s() > 0;
+}
+
+void count_robot(const RobotState& robot, ById& by_id) {
+  std::vector<InForce*> binding;
+  for (const std::string& id : robot.obeys()) {
+    if (const auto found = by_id.find(id); found != by_id.end()) binding.push_back(&found->second);
+  }
+  for (InForce* one : binding) {
+    const wire::Order* followed = one->order;
+    for (const InForce* other : binding) {
+      if (orders::overrides(*other->order, *followed)) followed = other->order;
+    }
+    if (followed != one->order) {
+      ++one->overridden;
+      one->overriders.insert(orders::id_text(*followed));
+    } else if (orders::holds(*one->order) && rolls_on(robot)) {
+      one->others.push_back(as_text(robot.name()));
+    } else {
+      ++one->obeying;
+      if (orders::has_area(*one->order) && robot.has_telemetry() && !has_place(robot))
+        ++one->unplaced;
+    }
+  }
+  for (const std::string& id : robot.disobeys()) {
+    if (const auto found = by_id.find(id); found != by_id.end())
+      found->second.others.push_back(as_text(robot.name()));
+  }
+}
+
+// A watcher remembers the robots of a relay that it has seen die.
+std::set<std::string> uncounted_relays(const Overview& fleet) {
+  std::set<std::string> names;
+  for (const std::string_view name : fleet.unseen) names.insert(as_text(name));
+  for (const SilentRelay& relay : fleet.states.silent()) {
+    if (!relay.has_answered()) names.insert(as_text(relay.name()));
+  }
+  return names;
+}
+
+bool fits_a_robot(const std::string& pattern, const Overview& fleet) {
+  return std::ranges::any_of(std::views::keys(fleet.registry.robots()),
+                             [&](const std::string& name) { return orders::fits(pattern, name); });
+}
+
+// A site's joining hold has no date, and is as new as the site.
+std::vector<InForce> oldest_first(ById& by_id) {
+  std::vector<InForce> all;
+  for (InForce& one : std::views::values(by_id)) all.push_back(std::move(one));
+  std::ranges::stable_sort(all, {}, [](const InForce& one) {
+    return orders::unix_ms_of(one.order->given()).value_or(INT64_MAX);
+  });
+  return all;
+}
+
+void add_sites_counts(const std::string& site, const InForce& there, InForce& all) {
+  all.obeying += there.obeying;
+  all.unplaced += there.unplaced;
+  all.overridden += there.overridden;
+  all.overriders.insert(there.overriders.begin(), there.overriders.end());
+  for (const std::string& robot : there.others) all.others.push_back(site + "/" + robot);
+  if (there.is_stale) return;
+  for (const std::string& relay : there.uncounted) all.uncounted.insert(site + "/" + relay);
+  all.is_stale = false;
+  all.sites.insert(site);
+}
+
+bool is_meant_for(const SiteSums& site, const InForce& one) {
+  const std::string& name = one.order->robots().site();
+  return name.empty() || name == site.name || one.sites.contains(site.name);
+}
+
+// `is_counted`: the site's robots are in the counts, as they were last heard.
+void add_site_without_it(const SiteSums& site, bool is_counted, InForce& one) {
+  const bool knows = knows_its_orders(site);
+  (knows ? one.lacking : one.unknown_at).insert(site.name);
+  if (!knows) one.uncounted.insert(site.name);
+  if (is_counted || !one.order->regional()) return;
+  for (const auto& [name, robot] : site.fleet->registry.robots()) {
+    if (!robot.state.has_sign_off() && orders::selects(*one.order, name))
+      one.others.push_back(site.name + "/" + as_text(name));
+  }
+}
+
+}  // namespace
+
+std::vector<InForce> in_force(const Overview& fleet) {
+  ById by_id;
+  std::set<std::string> steering;
+  for (const RelayState& relay : fleet.states.relays()) {
+    if (!relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) steering.insert(relay.name());
+  }
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const wire::Order& order : relay.orders()) {
+      InForce& one = by_id[orders::id_text(order)];
+      if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
+      one.lacking.erase(relay.name());
+    }
+  }
+  for (const wire::Order& order : fleet.states.last_orders())
+    by_id.try_emplace(orders::id_text(order), InForce{.order = &order, .is_stale = true});
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (!robot.state.has_sign_off()) count_robot(robot.state, by_id);
+  }
+  for (InForce& one : std::views::values(by_id)) {
+    add_unasked_robots(fleet, one);
+    if (!one.is_stale) one.uncounted = uncounted_relays(fleet);
+    // Another site may have the robots that a region's order names.
+    if (one.order->regional()) continue;
+    for (const std::string& pattern : one.order->robots().names()) {
+      if (!fits_a_robot(pattern, fleet)) one.unmatched.insert(as_text(pattern));
+    }
+  }
+  return oldest_first(by_id);
+}
+
+std::vector<InForce> in_force(const std::vector<SiteSums>& sites) {
+  ById by_id;
+  std::set<std::pair<std::string, std::string_view>> counted;
+  for (const SiteSums& site : sites) {
+    for (const InForce& there : in_force(*site.fleet)) {
+      const std::string id = orders::id_text(*there.order);
+      InForce& one =
+          by_id.try_emplace(id, InForce{.order = there.order, .is_stale = true}).first->second;
+      add_sites_counts(site.name, there, one);
+      counted.emplace(id, site.name);
+    }
+  }
+  for (auto& [id, one] : by_id) {
+    for (const SiteSums& site : sites) {
+      if (!one.sites.contains(site.name) && is_meant_for(site, one))
+        add_site_without_it(site, counted.contains({id, site.name}), one);
+    }
+    for (const std::string& pattern : one.order->robots().names()) {
+      const auto has_one = [&, &one = one](const SiteSums& site) {
+        return is_meant_for(site, one) && fits_a_robot(pattern, *site.fleet);
+      };
+      if (std::ranges::none_of(sites, has_one)) one.unmatched.insert(as_text(pattern));
+    }
+  }
+  return oldest_first(by_id);
+}
+
+bool knows_its_orders(const SiteSums& site) {
+  return !std::ranges::all_of(site.fleet->states.relays(), &RelayState::catching_up);
+}
+
+}  // namespace leash::ops
