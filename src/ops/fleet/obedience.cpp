@@ -86,14 +86,16 @@ std::vector<InForce> oldest_first(ById& by_id) {
   return all;
 }
 
+std::string name_at(const std::string& site, const std::string& node) { return site + "/" + node; }
+
 void add_sites_counts(const std::string& site, const InForce& there, InForce& all) {
   all.obeying += there.obeying;
   all.unplaced += there.unplaced;
   all.overridden += there.overridden;
   all.overriders.insert(there.overriders.begin(), there.overriders.end());
-  for (const std::string& robot : there.others) all.others.push_back(site + "/" + robot);
+  for (const std::string& robot : there.others) all.others.push_back(name_at(site, robot));
   if (there.is_stale) return;
-  for (const std::string& relay : there.uncounted) all.uncounted.insert(site + "/" + relay);
+  for (const std::string& relay : there.uncounted) all.uncounted.insert(name_at(site, relay));
   all.is_stale = false;
   all.sites.insert(site);
 }
@@ -111,7 +113,7 @@ void add_site_without_it(const SiteSums& site, bool is_counted, InForce& one) {
   if (is_counted || !one.order->regional()) return;
   for (const auto& [name, robot] : site.fleet->registry.robots()) {
     if (!robot.state.has_sign_off() && orders::selects(*one.order, name))
-      one.others.push_back(site.name + "/" + as_text(name));
+      one.others.push_back(name_at(site.name, as_text(name)));
   }
 }
 

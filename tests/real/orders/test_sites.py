@@ -469,7 +469,8 @@ def test_a_new_site_gets_an_order_under_its_givers_name_and_its_own_hold_has_no_
 
 def test_an_overridden_model_is_not_said_to_be_obeyed(office):
     office["leeds"].robot().drives()
-    first, second = office.give("model", "bad", "--all", "--force"), office.give("model", "nav/1", "--all")
+    first = office.give("model", "bad", "--all", "--force")
+    second = office.give("model", "nav/1", "--all")
     assert [order.get("overridden_by") for order in office("list")] == [[second], None]
     assert office("repeat", first, "--wait", exit=4)["not_obeying"] == [
         {"robot": "leeds/robot-1", "why": f"order {second} overrides it"}]
