@@ -384,10 +384,7 @@ Reply reply_to_list(const Round& reading) {
   }
   std::multimap<std::int64_t, Listed> all;  // The oldest first.
   for (const Listed& one : std::views::values(by_id))
-    all.emplace(one.entry.order().has_given()
-                    ? orders::unix_ms_of(one.entry.order().given()).value_or(INT64_MAX)
-                    : 0,
-                one);
+    all.emplace(one.entry.order().given().unix_ms(), one);
   Reply reply;
   check_reading(reading, reply);
   Json list = Json::array();

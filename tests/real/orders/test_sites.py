@@ -456,7 +456,7 @@ def test_a_new_site_gets_an_order_under_its_givers_name_and_its_own_hold_has_no_
     office.plan("york")
     office.issue("desk", "watcher")
     office.start("york")
-    assert [order["at"] is None for order in office("list")] == [False, True]
+    assert [order["at"] is None for order in office("list")] == [True, False]
     assert "1970" not in office.run("list").stdout
     office.watch()
     robot = office["york"].robot().drives()
