@@ -1025,10 +1025,12 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A server that went back to 0.3.0 counted as drained for good](rolled-back-server-stays-drained.md) | fixed |
 | [A server whose every plan was late was ready](useless-server-is-ready.md) | fixed |
 | [A server whose requests were lost was never blamed](lost-requests-never-blamed.md) | fixed |
+| [A shared pool vanished when all of its servers died](dead-pool-vanishes.md) | fixed |
 | [A shared server at the site hid a cut line](server-on-site-hides-cut-line.md) | fixed |
 | [A silent address was given to the wrong site](dead-site-is-only-a-warning.md) | fixed |
 | [A silent name server froze a watcher on its last verdict](dns-freezes-watcher.md) | fixed |
 | [A silent site's orders left the page](orders-vanish-when-site-is-unseen.md) | fixed |
+| [A site looked better for losing its robots](silent-robots-improve-a-site.md) | fixed |
 | [A site that had never heard its pool had no finding](cut-line-is-green-after-restart.md) | fixed |
 | [A site's critical alert listed other sites' causes](fault-page-names-other-sites-cause.md) | fixed |
 | [A site's page did not name its site](site-page-does-not-name-its-site.md) | fixed |
@@ -1039,7 +1041,9 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a relay's outage, driving robots were called unheard](relay-remembers-returned-robots.md) | fixed |
 | [An ample pool was called short after a slow spell](ample-pool-called-short.md) | fixed |
 | [An exception in a status page would end the relay](exception-in-status-ends-relay.md) | fixed |
+| [An operator's hold was called a hold in traffic](order-is-called-traffic.md) | fixed |
 | [An order's count left out a silent robot](order-count-omits-silent-robot.md) | fixed |
+| [An order's count was green for robots that did not obey it, or were not counted](orders-count-what-they-do-not-know.md) | fixed |
 | [Busy relays of 0.4.0 were said to want no slots](old-relays-want-no-slots.md) | fixed |
 | [Counts by version lost the first seconds of each boot](versions-lose-first-seconds.md) | partly fixed |
 | [Every robot stood, and the verdict was well](stands-while-well.md) | fixed |
@@ -1068,6 +1072,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Status through a watcher exited with 5 when no relay answered](status-through-watcher-exit.md) | fixed |
 | [Status was green while a member was missing](status-hides-missing-member.md) | fixed |
 | [Status was green while robots crawled](crawl-is-green.md) | fixed |
+| [Status, the watcher and the archive ran out of descriptors in a large region](region-runs-out-of-descriptors.md) | fixed |
 | [The alert for a missed revocation ended when the other relay died](dead-relay-ends-keyring-alert.md) | fixed |
 | [The alert for differing keyrings missed a relay with no site](keyring-alert-misses-relay-with-no-site.md) | fixed |
 | [The header said false things while a fault began or ended](false-words-in-a-fault.md) | fixed |
