@@ -60,9 +60,10 @@ class ByHand : public testing::Test {
   }
 
   // It has just been given a task. Every robot's clock read zero when the test began.
-  RobotLink& add_robot(const wire::Profile& profile = usual_profile(), double weight = 1) {
+  RobotLink& add_robot(const wire::Profile& profile = usual_profile(), double weight = 1,
+                       const std::string& site = {}) {
     const auto link = static_cast<LinkId>(++links_);
-    fleet_.add(now_, link, {.name = std::to_string(links_), .weight = weight});
+    fleet_.add(now_, link, {.name = std::to_string(links_), .weight = weight, .site = site});
     RobotLink& robot = *fleet_.find(link);
     wire::Heartbeat& beat = says(robot);
     beat.set_boot(1);

@@ -103,6 +103,28 @@ TEST_F(Cell, IsDividedBetweenRelaysByWhatTheirRobotsWant) {
   EXPECT_EQ(air.room(), alone);
 }
 
+TEST_F(Cell, IsEachCustomersOwnWhateverItsName) {
+  add_tier(350ms, 100);
+  wire::Profile profile = usual_profile();
+  profile.mutable_radio()->set_cell("dock");
+  profile.mutable_radio()->set_kbit_s(100);
+  std::vector robots{&add_robot(profile, 1, "c1"), &add_robot(profile, 1, "c1"),
+                     &add_robot(profile, 1, "c2")};
+  EXPECT_EQ(robots[0]->air.cell, robots[1]->air.cell);
+  EXPECT_NE(robots[0]->air.cell, robots[2]->air.cell);
+  Shares shares(15s);
+  shares.divide(robots, pool_, 1);
+  airtime_.sweep(now_, fleet_, shares);
+  const double alone = robots[2]->air.cell->air.room();
+  wire::Census other;
+  airtime_.describe(now_, other);
+  ASSERT_EQ(other.air_size(), 2);
+  other.mutable_air()->RemoveLast();
+  airtime_.share_with(now_, {{"other", &other}});
+  EXPECT_LT(robots[0]->air.cell->air.room(), alone);
+  EXPECT_EQ(robots[2]->air.cell->air.room(), alone);
+}
+
 TEST_F(Cell, DISABLED_BooksARobotByItsStatedRateOnlyIfItsFramesBearThatOut) {
   wire::Profile profile = usual_profile();
   profile.set_frame_bytes(30'000);

@@ -67,13 +67,14 @@ Result<> run_robot(Station& station) {
 
 Result<> run_relay(Station& station, const ops::Port* http) {
   auto records = TRY(open_records(station));
-  relay::Options options =
-      relay_options(station.scenario, station.node,
-                    io::to_string(station.site.address_of(station.node)), station.first_relays());
+  relay::Options options = relay_options(station.scenario, station.node, [&](NodeIndex relay) {
+    return io::to_string(station.site.address_of(relay));
+  });
   options.on_plan = [&](const wire::Plan& plan) {
-    records.write(plan.robot(), record_of(plan, station.name(), station.site.clock.now()));
+    records.write(node_in(plan.robot()), record_of(plan, station.name(), station.site.clock.now()));
   };
-  host::RelayHost relay(station.loop, station.socket, station.keyring(), options, station.warner());
+  host::RelayHost relay(station.loop, station.socket, station.keyring(), options, station.warner(),
+                        {}, station.estate(options.hubs));
   std::jthread endpoints;
   if (http) endpoints = ops::serve_http(*http, ops::endpoints_of(relay));
   io::Timer counting(station.loop, [&] {

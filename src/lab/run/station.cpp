@@ -33,8 +33,14 @@ io::Keyring Station::keyring() const {
   return keyring_of(scenario.places[scenario.nodes[relays.front()].place].site);
 }
 
+io::Keyring Station::estate(std::vector<std::string> hubs) const {
+  return {.secrets = keyring_of({wire::kEstate}).secrets, .hubs = std::move(hubs)};
+}
+
 io::NodeKey Station::key(const std::vector<wire::Site>& shared_by) const {
-  io::NodeKey key = io::derive_key(keyring().secrets.back(), scenario.identity(node));
+  const wire::Identity identity = scenario.identity(node);
+  io::NodeKey key =
+      io::derive_key((identity.site.empty() ? keyring() : estate({})).secrets.back(), identity);
   if (shared_by.empty()) return key;
   // Each group of shared servers is a pool, and GROUP:7 is its replica 7.
   const std::string& pool = scenario.server_group(node).name;

@@ -24,6 +24,8 @@ struct Station {
   [[nodiscard]] io::Keyring keyring_of(const wire::Site& place) const;
   // That of its relays.
   [[nodiscard]] io::Keyring keyring() const;
+  // With no hubs, it is no estate.
+  [[nodiscard]] io::Keyring estate(std::vector<std::string> hubs) const;
   [[nodiscard]] io::NodeKey key(const std::vector<wire::Site>& shared_by = {}) const;
   [[nodiscard]] std::vector<std::string> first_relays() const;
   // Appends each sentence to the run's warnings.txt.

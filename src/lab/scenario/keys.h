@@ -10,6 +10,8 @@ inline constexpr config::Range kRunSeconds{0, 86'400};
 inline constexpr config::Range kDelayMs{0, 60'000};
 inline constexpr config::Range kShare{0, 1};
 inline constexpr double kMaxRelaysOfAMesh = 256;
+inline constexpr std::size_t kMaxTables =
+    10'000;  // Of places, of radios, and of each kind of group.
 
 inline double read_drift_ppm(config::Table& table) {
   return table.number("clock_drift_ppm", 100, {0, 10'000});
@@ -29,10 +31,13 @@ std::vector<std::size_t> read_radios_of(config::Table& table, const Scenario& sc
 void read_cells_struck(config::Table& table, const Scenario& scenario, Fault& fault);
 void read_line_struck(config::Table& table, const Scenario& scenario, Fault& fault);
 
+bool takes_guests(const Scenario& scenario, std::size_t place);
+
 // Each fills its part of `scenario`, and may name the parts before it.
 void read_places(config::Table root, Scenario& scenario);
 void read_radios(config::Table root, Scenario& scenario);
 void read_groups(config::Table root, Scenario& scenario);
+void find_customers(config::Table root, Scenario& scenario);
 void read_orders(config::Table root, Runner runner, Scenario& scenario);
 void read_faults(config::Table root, Runner runner, Scenario& scenario);
 // Gives each place with no `planned_slots` those that an operator would, by its number of robots.

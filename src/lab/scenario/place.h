@@ -27,7 +27,9 @@ struct Place {
   double line_bit_s = 0;  // Each way. 0: no limit.
   Duration line_queue = 30ms;
   bool shares_servers = true;
-  wire::Site site;                    // As a key would describe it, but for its relays' addresses.
+  bool has_hubs = false;     // It has relays and no robots, and some place is a customer's.
+  bool is_customer = false;  // It has robots and no relays, and a path to a place with hubs.
+  wire::Site site;           // As a key would describe it, but for its relays' addresses.
   std::map<std::size_t, Path> paths;  // By the place that each leads to.
 };
 

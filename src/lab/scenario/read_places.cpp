@@ -1,5 +1,7 @@
 // [[places]] and [[paths]], and the keys of other tables that name a place.
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "config/suggest.h"
 #include "lab/scenario/keys.h"
@@ -7,7 +9,6 @@
 namespace leash::lab {
 namespace {
 
-constexpr std::size_t kMaxPlaces = 1'000;
 constexpr std::size_t kMaxPaths = 100'000;
 constexpr config::Range kLineMbitS{0, 1e7};
 constexpr double kPeakOverMean = 1.25;
@@ -76,7 +77,7 @@ void read_path(config::Table table, Scenario& scenario) {
 
 void read_places(config::Table root, Scenario& scenario) {
   std::size_t relays = 0;
-  for (config::Table table : read_tables(root, "places", kMaxPlaces)) {
+  for (config::Table table : read_tables(root, "places", kMaxTables)) {
     Place& place = scenario.places.emplace_back(read_place(table, scenario));
     if (relays + place.relay_count > RelaySet().size()) {
       table.refuse("relays",
@@ -92,13 +93,47 @@ void read_places(config::Table root, Scenario& scenario) {
     read_path(table, scenario);
 }
 
+// A robot that uses a place's relays is served by all of their servers.
+bool takes_guests(const Scenario& scenario, std::size_t place) {
+  return scenario.places[place].shares_servers ||
+         std::ranges::none_of(scenario.servers, [&](const ServerGroup& group) {
+           return group.nodes.size() > 0 && scenario.nodes[group.nodes.first].place == place;
+         });
+}
+
+void find_customers(config::Table root, Scenario& scenario) {
+  std::vector<Place>& places = scenario.places;
+  if (places.empty()) return;
+  std::vector<bool> has_robots(places.size());
+  for (NodeIndex robot = 0; robot < scenario.robot_count(); ++robot)
+    has_robots[scenario.nodes[robot].place] = true;
+  const auto may_be_hubs = [&](std::size_t at) {
+    return !has_robots[at] && places[at].relay_count > 0 && takes_guests(scenario, at);
+  };
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    places[at].is_customer = has_robots[at] && places[at].relay_count == 0 &&
+                             std::ranges::any_of(std::views::keys(places[at].paths), may_be_hubs);
+  }
+  const bool any = std::ranges::any_of(places, &Place::is_customer);
+  for (std::size_t at = 0; at < places.size(); ++at) places[at].has_hubs = any && may_be_hubs(at);
+  for (NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    const std::string name = scenario.identity(robot).name;
+    if (name.size() <= wire::kMaxNameBytes) continue;
+    return root.refuse("places", fmt::format("the name {} has over {} bytes; shorten its place's",
+                                             name, wire::kMaxNameBytes));
+  }
+}
+
 void plan_sites(Scenario& scenario) {
   std::vector<double> robots(scenario.places.size());
   std::vector<double> own(scenario.places.size());
   if (scenario.places.empty()) return;
   for (NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
     const std::vector<NodeIndex> relays = scenario.first_relays(robot);
-    if (!relays.empty()) ++robots[scenario.nodes[relays.front()].place];
+    // Any zone may have to serve all the customers that can reach it.
+    std::set<std::size_t> zones;
+    for (const NodeIndex relay : relays) zones.insert(scenario.nodes[relay].place);
+    for (const std::size_t zone : zones) ++robots[zone];
   }
   double unreserved = 0;
   for (const Node& node : scenario.nodes) {

@@ -7,7 +7,6 @@
 namespace leash::lab {
 namespace {
 
-constexpr std::size_t kMaxRadios = 1'000;
 constexpr double kMaxCells = 100'000;  // Of all radios together.
 
 void read_choices(config::Table& table, std::string_view key, config::Range range,
@@ -64,7 +63,7 @@ Result<std::size_t> find_radio(const Scenario& scenario, std::string_view name) 
 
 void read_radios(config::Table root, Scenario& scenario) {
   double cells = 0;
-  for (config::Table table : read_tables(root, "radios", kMaxRadios)) {
+  for (config::Table table : read_tables(root, "radios", kMaxTables)) {
     cells += scenario.radios.emplace_back(read_radio(table, scenario)).cells;
     if (cells > kMaxCells) {
       table.refuse("cells", fmt::format("makes over {} cells in all; lower it", kMaxCells));

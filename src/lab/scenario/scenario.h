@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -189,6 +190,7 @@ struct Scenario {
   std::vector<Ambush> ambushes;
   std::vector<Order> orders;
 
+  std::map<std::string, NodeRange, std::less<>> groups;  // Of every kind, by name.
   // Robots first, so a robot's NodeIndex also counts robots. Then relays, servers and operators.
   std::vector<Node> nodes;
   // Each making and undoing before end(), in order of time. A fault that ends at the instant at
@@ -216,10 +218,8 @@ struct Scenario {
   // The nodes that share a process with `node`. That process has the name of the first.
   [[nodiscard]] NodeRange pod_of(NodeIndex node) const;
   [[nodiscard]] bool has_process(NodeIndex node) const { return pod_of(node).first == node; }
-  [[nodiscard]] wire::Identity identity(NodeIndex node) const {
-    return {nodes[node].name, nodes[node].role,
-            node < robot_count() ? robot_group(node).weight : 1};
-  }
+  // A customer's robot goes by PLACE/NAME. See node_in().
+  [[nodiscard]] wire::Identity identity(NodeIndex node) const;
   // As records name what a fault strikes, other than the nodes of its target.
   [[nodiscard]] std::string model_name(NodeIndex gpu) const { return nodes[gpu].name + "/model"; }
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
@@ -232,10 +232,16 @@ struct Scenario {
   // Whose addresses `node` starts with. A relay has all the founders of its place. Another node has
   // at most three.
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
+  // What an estate's keyring lists for a hub, or a config for a customer's robot: some hubs of each
+  // place that it can reach, in no order of distance. None for any other node.
+  [[nodiscard]] std::vector<NodeIndex> first_hubs(NodeIndex node) const;
   // The sites that a server's key names: if it is shared, each place with relays that it can reach.
   [[nodiscard]] std::vector<wire::Site> sites_of(
       NodeIndex server, const std::function<std::string(NodeIndex)>& address_of) const;
 };
+
+// A robot's name in a scenario and in records, from the one that nodes know it by.
+inline std::string_view node_in(std::string_view name) { return name.substr(name.find('/') + 1); }
 
 // `part` is "3", "0-39" or "25%". A share is rounded to whole nodes, and is at least one.
 std::optional<NodeRange> select(NodeRange group, std::string_view part);

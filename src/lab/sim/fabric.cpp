@@ -16,7 +16,7 @@ constexpr std::size_t kFlightBytes = 200;
 struct Label {
   Packet::Kind kind;
   std::uint8_t flight;
-  std::uint16_t unused;
+  std::uint16_t between_hubs;
   std::uint32_t attempt;
   LinkId link;
   LinkId accepted;
@@ -24,7 +24,8 @@ struct Label {
 
 lab::Burst burst_of(Packet packet) {
   if (packet.kind == Packet::Kind::kFlight) packet.bytes.resize(kFlightBytes);
-  const Label label{packet.kind, packet.flight, 0, packet.attempt, packet.link, packet.accepted};
+  const Label label{packet.kind,    packet.flight, packet.between_hubs,
+                    packet.attempt, packet.link,   packet.accepted};
   return {{.from = packet.from,
            .to = packet.to,
            .interface = packet.interface,
@@ -37,10 +38,10 @@ lab::Burst burst_of(Packet packet) {
 
 Packet packet_of(lab::Burst burst) {
   const auto label = std::bit_cast<Label>(burst.label);
-  return {label.kind,     label.flight,   burst.from,
-          burst.to,       label.attempt,  label.link,
-          label.accepted, burst.sequence, std::move(burst.bytes),
-          burst.interface};
+  return {label.kind,      label.flight,           burst.from,
+          burst.to,        label.attempt,          label.link,
+          label.accepted,  burst.sequence,         std::move(burst.bytes),
+          burst.interface, label.between_hubs != 0};
 }
 
 }  // namespace

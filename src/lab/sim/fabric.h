@@ -37,6 +37,7 @@ struct Packet {
   std::uint64_t sequence = 0;
   std::string bytes;
   std::uint8_t interface = 0;  // Of the robot at either end.
+  bool between_hubs = false;   // In a handshake under the estate's keyring.
 };
 
 class Port;

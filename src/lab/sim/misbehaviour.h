@@ -39,6 +39,9 @@ class Misbehaviour final : public wire::Network {
   void forget() { seen_.clear(); }
 
   LinkId dial(const std::string& address) override { return network_.dial(address); }
+  LinkId dial_at(const std::string& site, const std::string& address) override {
+    return network_.dial_at(site, address);
+  }
   void close(LinkId link) override { network_.close(link); }
 
   void send(LinkId link, std::string_view bytes) override {

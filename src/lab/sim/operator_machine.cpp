@@ -80,11 +80,12 @@ wire::Order OperatorMachine::message_for(const lab::Order& order) const {
   if (order.target.size() == scenario.robot_count()) return message;
   const lab::RobotGroup& group = scenario.robot_group(order.target.first);
   if (order.target.size() == group.nodes.size()) {
-    robots.add_names(group.name + ":*");
+    const std::string first = scenario.identity(group.nodes.first).name;
+    robots.add_names(first.substr(0, first.find(':')) + ":*");
     return message;
   }
   for (NodeIndex robot = order.target.first; robot < order.target.end; ++robot) {
-    robots.add_names(scenario.nodes[robot].name);
+    robots.add_names(scenario.identity(robot).name);
   }
   return message;
 }

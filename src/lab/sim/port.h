@@ -5,11 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "base/random.h"
@@ -53,6 +53,9 @@ class Port final : public wire::Network, private wire::Sessions {
   void arrive(Packet packet);
 
   LinkId dial(const std::string& address) override { return bundles_->dial({}, address); }
+  LinkId dial_at(const std::string& site, const std::string& address) override {
+    return bundles_->dial(site, address);
+  }
   void close(LinkId link) override { bundles_->close(link); }
   void send(LinkId link, std::string_view bytes) override { bundles_->send(link, bytes); }
   [[nodiscard]] wire::InterfaceUse interface_use(LinkId link) const override {
@@ -76,6 +79,7 @@ class Port final : public wire::Network, private wire::Sessions {
     std::uint8_t interface = 0;
     NodeIndex peer = 0;
     LinkId far{};  // The peer's id for it.
+    bool between_hubs = false;
     std::uint64_t sent = 0;
     std::uint32_t attempts = 0;  // At a handshake.
     std::uint32_t backlog = 0;   // Its datagrams in `backlog_`.
@@ -101,6 +105,7 @@ class Port final : public wire::Network, private wire::Sessions {
   LinkId add(const Link& link);
   // Null unless it is open. Valid until the next add().
   Link* find(LinkId link);
+  [[nodiscard]] wire::Identity peer_of(const Link& link) const;
   void queue(Packet packet);
   void serve_queues();
   Packet pop_backlog();
@@ -144,7 +149,8 @@ class Port final : public wire::Network, private wire::Sessions {
   Duration behind_since_{};  // When that queue was last empty.
   std::deque<Waiting> backlog_;
   Alarm processor_free_;
-  std::unordered_map<NodeIndex, LinkId> accepted_;  // The link that each dialler has up.
+  // The link that each dialler has up, and each hub a second.
+  std::map<std::pair<NodeIndex, bool>, LinkId> accepted_;
 };
 
 }  // namespace leash::sim

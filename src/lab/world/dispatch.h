@@ -16,7 +16,7 @@ namespace leash::lab {
 inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node,
                                         std::vector<std::string> relays) {
   const RobotGroup& group = scenario.robot_group(node);
-  host::RobotOptions options{.name = scenario.nodes[node].name,
+  host::RobotOptions options{.name = scenario.identity(node).name,
                              .limits = group.limits,
                              .pin = {group.model_version, group.fallback_version},
                              .priority = group.priority};
@@ -26,11 +26,17 @@ inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node
   return options;
 }
 
-inline relay::Options relay_options(const Scenario& scenario, NodeIndex node, std::string address,
-                                    std::vector<std::string> relays) {
+inline relay::Options relay_options(const Scenario& scenario, NodeIndex node,
+                                    const std::function<std::string(NodeIndex)>& address_of) {
+  const auto addresses = [&](const std::vector<NodeIndex>& relays) {
+    std::vector<std::string> all(relays.size());
+    std::ranges::transform(relays, all.begin(), address_of);
+    return all;
+  };
   return {.name = scenario.nodes[node].name,
-          .address = std::move(address),
-          .relays = std::move(relays),
+          .address = address_of(node),
+          .relays = addresses(scenario.first_relays(node)),
+          .hubs = addresses(scenario.first_hubs(node)),
           .max_wait = scenario.relays.max_wait,
           .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
           .ride = scenario.relays.ride,

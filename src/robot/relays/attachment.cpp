@@ -12,6 +12,7 @@ namespace leash::robot {
 namespace {
 
 constexpr std::size_t kRelaysWanted = 2;
+constexpr std::size_t kMostSeeds = 16;  // That are dialled at once.
 constexpr Duration kMaintenancePeriod = 250ms;
 // A relay that answers this soon after it was left for dead is slow or lossy.
 constexpr Duration kFlakyWithin = 1s;
@@ -185,7 +186,7 @@ void Attachment::maintain(Instant now, const std::string& version) {
   const bool one_is_poor = std::ranges::any_of(links_, [&](const RelayLink& relay) {
     return relay.link() == primary_ ? relay.too_late : is_poor(now, relay);
   });
-  roster_.set_wanted(kRelaysWanted + (one_is_poor ? 1 : 0));
+  roster_.set_wanted(roster_.knows_home() ? kRelaysWanted + (one_is_poor ? 1 : 0) : kMostSeeds);
   for (const LinkId closed : roster_.maintain(now, primary_)) forget(closed);
 }
 
