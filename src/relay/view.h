@@ -89,7 +89,10 @@ struct ServerView {
   bool shared = false;       // Between sites. Only such a server tells its round trip.
   Duration round_trip{};
   Duration least_round_trip{};
-  double loss = 0;         // Of the packets sent to it.
+  double loss = 0;    // Of the packets sent to it.
+  double credit = 0;  // As `lent`, but with a pod's fraction.
+  int gpus = 0;       // Zero unless it is a pod.
+  int gpus_serving = 0;
   bool cut_short = false;  // Its calls are given up, so they need more than `latency`.
 };
 

@@ -1,4 +1,5 @@
-// The server's logic: it owns a model's slots and lends them to the neediest relays.
+// The server's logic: it owns the slots of one GPU or several, and lends them to the neediest
+// relays.
 #pragma once
 
 #include <cstdint>
@@ -90,18 +91,19 @@ struct View {
   std::uint64_t overdrawn = 0;  // Rows that came beyond their relay's credit.
 };
 
-class Server final : public wire::Node, public ModelListener {
+class Logic;
+
+class Server final : public wire::Node {
  public:
   // Opens the models, of which there is one for each GPU. With several, it is a pod. Their events
   // can move next_timer(), so `after_model_event` follows each.
   Server(
-      Instant now, Options options, wire::Network& network, const std::vector<Model*>& gpus,
+      Instant now, const Options& options, wire::Network& network, const std::vector<Model*>& gpus,
       std::uint64_t seed, std::function<void()> after_model_event = [] {});
   Server(
-      Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed,
+      Instant now, const Options& options, wire::Network& network, Model& model, std::uint64_t seed,
       std::function<void()> after_model_event = [] {})
-      : Server(now, std::move(options), network, std::vector{&model}, seed,
-               std::move(after_model_event)) {}
+      : Server(now, options, network, std::vector{&model}, seed, std::move(after_model_event)) {}
   ~Server() override;
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
@@ -109,11 +111,6 @@ class Server final : public wire::Node, public ModelListener {
   void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
   void on_timer(Instant now) override;
   [[nodiscard]] Instant next_timer() const override;
-
-  void on_model_ready(Instant now, const std::string& version) override;
-  void on_model_lost(Instant now) override;
-  void on_model_done(Instant now, CallId call, ModelOutputs outputs) override;
-  void on_model_replied(Instant at, CallId call) override;
 
   // There must be at least one.
   void set_sites(Instant now, const std::vector<wire::Site>& sites);
@@ -126,8 +123,9 @@ class Server final : public wire::Node, public ModelListener {
   [[nodiscard]] View view() const;
 
  private:
-  class Logic;
+  class Ear;
   std::unique_ptr<Logic> logic_;
+  std::vector<std::unique_ptr<Ear>> ears_;
   std::function<void()> after_model_event_;
 };
 

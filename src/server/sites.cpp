@@ -12,6 +12,7 @@
 namespace leash::server {
 namespace {
 
+// Of sites, for each GPU.
 constexpr std::size_t kUsualBreadth = 6;
 constexpr std::size_t kMostBreadth = 48;
 // Two cells and their standby. A larger site's cells are drawn by hash.
@@ -45,11 +46,12 @@ void count_parts(Instant now, LinkedSite& site, std::span<const Borrower> borrow
 
 }  // namespace
 
-Sites::Sites(std::string own_name, std::string home, wire::Network& network)
+Sites::Sites(std::string own_name, std::string home, wire::Network& network, int gpus)
     : own_name_(std::move(own_name)),
       home_(std::move(home)),
       network_(network),
-      breadth_(kUsualBreadth) {}
+      gpus_(static_cast<std::size_t>(gpus)),
+      breadth_(kUsualBreadth * gpus_) {}
 
 std::vector<LinkId> Sites::set(Instant now, const std::vector<wire::Site>& sites) {
   std::list<LinkedSite> old = std::exchange(sites_, {});
@@ -139,7 +141,7 @@ void Sites::review_breadth(Instant now, std::span<const Borrower> borrowers) {
   const bool few = !heard.empty() && std::ranges::min(std::views::values(heard)) < kFewServers;
   too_narrow_since_ = few ? std::min(too_narrow_since_, now) : kNever;
   if (now - kBroadenAfter < too_narrow_since_) return;
-  breadth_ = std::min(2 * breadth_, kMostBreadth);
+  breadth_ = std::min(2 * breadth_, kMostBreadth * gpus_);
   choose();
   too_narrow_since_ = kNever;
 }

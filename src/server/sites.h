@@ -35,8 +35,9 @@ struct LinkedSite : wire::Site {
 
 class Sites {
  public:
-  // It always links to the site that is its `home`. `network` must outlive it.
-  Sites(std::string own_name, std::string home, wire::Network& network);
+  // It always links to the site that is its `home`, and to more sites the more `gpus` it has.
+  // `network` must outlive it.
+  Sites(std::string own_name, std::string home, wire::Network& network, int gpus = 1);
 
   // Both give the links that they have closed.
   std::vector<LinkId> set(Instant now, const std::vector<wire::Site>& sites);
@@ -62,7 +63,8 @@ class Sites {
   wire::Network& network_;
   std::list<LinkedSite> sites_;   // That it links to, best first.
   std::list<LinkedSite> others_;  // Kept apart, so that its work does not grow with the region.
-  std::size_t breadth_;           // How many of the best it links to.
+  std::size_t gpus_;
+  std::size_t breadth_;  // How many of the best it links to.
   Instant too_narrow_since_ = kNever;
 };
 

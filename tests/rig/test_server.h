@@ -26,9 +26,12 @@ class TestServer final : private server::Model {
     port.plug(server);
   }
 
-  void warm_up(const std::string& version = "v1") { server.on_model_ready(board_.now(), version); }
+  void warm_up(const std::string& version = "v1") {
+    listener->on_model_ready(board_.now(), version);
+  }
 
   const server::Sensors takes;
+  server::ModelListener* listener = nullptr;  // As the server opens its model.
   Port& port;
   server::Server server;
   Duration latency = 300ms;
@@ -42,7 +45,7 @@ class TestServer final : private server::Model {
   std::map<server::CallId, std::size_t> running;  // With their numbers of rows.
 
  private:
-  void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
+  void open(Instant /*now*/, server::ModelListener& its) override { listener = &its; }
 
   [[nodiscard]] server::Sensors sensors() const override { return takes; }
 
@@ -68,7 +71,7 @@ class TestServer final : private server::Model {
 
   void end_after(Duration delay, server::CallId call, const server::ModelOutputs& outputs) {
     board_.after(delay, [=, this] {
-      if (running.erase(call) > 0) server.on_model_done(board_.now(), call, outputs);
+      if (running.erase(call) > 0) listener->on_model_done(board_.now(), call, outputs);
     });
   }
 

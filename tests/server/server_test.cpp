@@ -198,7 +198,7 @@ TEST_F(ServerTest, FrameElevenNeverGetsFrameTensLateAnswer) {
   host_.latency = 300ms;
   relay_.ask(11);
   board_.run_for(10ms);
-  host_.server.on_model_done(board_.now(), CallId{1}, {rig::straight_ahead(10)});
+  host_.listener->on_model_done(board_.now(), CallId{1}, {rig::straight_ahead(10)});
   board_.run_for(300ms);
   ASSERT_THAT(relay_.outcomes(), ElementsAre(Answer::CANCELLED, Answer::ANSWERED));
   EXPECT_FALSE(relay_.answers[0].has_output());
@@ -250,7 +250,7 @@ TEST(Server, AnswersThatWaitForEachOtherShowNoSecondSlot) {
     for (int slot = 0; slot < slots; ++slot) relay.ask(++frame);
     board.run_for(145ms);
     ASSERT_EQ(host.running.size(), slots);
-    host.server.on_model_replied(board.now(), host.running.begin()->first);
+    host.listener->on_model_replied(board.now(), host.running.begin()->first);
     board.run_for(host.latency - 135ms);
   }
   EXPECT_GT(rounds_of_one, 150);
@@ -264,7 +264,7 @@ TEST(Server, AnAnswerThatWaitsIsInNoLaterCallsCrowd) {
   host.warm_up();
   board.run_for(1s);
   const auto reply = [&](Duration ago) {
-    host.server.on_model_replied(board.now() - ago, host.running.begin()->first);
+    host.listener->on_model_replied(board.now() - ago, host.running.begin()->first);
   };
   int frame = 0;
   host.latency = 310ms;
@@ -363,7 +363,7 @@ TEST_F(ServerTest, TellsARejectedRequestFromAFailureOfTheModel) {
 }
 
 TEST_F(ServerTest, LeavesThePoolWithItsModelAndRejoinsUnderTheNewVersion) {
-  host_.server.on_model_lost(board_.now());
+  host_.listener->on_model_lost(board_.now());
   relay_.ask(10);
   board_.run_for(5ms);
   EXPECT_EQ(relay_.offer.lent(), 0);
@@ -527,7 +527,8 @@ TEST_F(BatchTest, AReplyWithTheWrongNumberOfRowsDrivesNobody) {
   ask(10, 2);
   ask(11, 2);
   board_.run_for(10ms);
-  host_.server.on_model_done(board_.now(), host_.running.begin()->first, {rig::straight_ahead()});
+  host_.listener->on_model_done(board_.now(), host_.running.begin()->first,
+                                {rig::straight_ahead()});
   board_.run_for(200ms);
   EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::FAILED, Answer::FAILED));
 }

@@ -71,6 +71,7 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
     offer.clear_lent();
     offer.clear_free();
     offer.clear_spare();
+    if (offer.has_credit()) offer.set_serving(false);
   }
   // Another cell's pinned robots have only these few slots, and need them between their frames.
   if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
@@ -100,6 +101,7 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   if (need.has_site()) parts_.mesh.add_rest_of_site(*need.mutable_site());
   if (!is_cleared(server)) {
     need.clear_site();
+    if (need.has_ask()) need.mutable_ask()->Clear();
     need.set_level_with_one_more(kLevelOfNoNeed);
     need.set_level_with_one_less(kLevelOfNoNeed);
   }

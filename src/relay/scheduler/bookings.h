@@ -33,7 +33,7 @@ class Bookings {
   // Spends the slots that are left on denser strides, and leaves each tier's booking set.
   void densify();
   // The count is only a forecast. So a tier's `fill` rises while more of its slots stand idle than
-  // are wasted by frames that wait, and otherwise falls.
+  // are wasted by frames that wait, and otherwise falls. A pod does that for itself.
   void correct(Instant now, Duration elapsed);
 
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }

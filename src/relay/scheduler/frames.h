@@ -25,6 +25,9 @@ double stride_s(const RobotLink& robot);
 // twice as long, up to its stride, so lateness brings no more frames than were booked.
 double soonest_frame_s(const RobotLink& robot);
 
+// A turn on the site's own servers takes none of a full line, even for an idle slot.
+bool stays_on_site(const RobotLink& robot, const Tier& tier, const Pool& pool);
+
 // How strong a claim a waiting frame has on a slot.
 enum class Claim : std::uint8_t {
   kNone,

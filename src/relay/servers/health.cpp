@@ -58,9 +58,9 @@ double chance_of_late(const ServerLink& server, const Job& job) {
 
 // A failure weighs by how unlikely it is on a well server, whose `chance` of it is given.
 double weight_of(const ServerLink& server, const Pool& pool, double chance) {
-  // Half of the pool is not given up lightly.
-  const bool needed =
-      server.tier != nullptr && server.slots() * 2 >= pool.slots(server.model_version());
+  // Half of the pool is not given up lightly, nor a pod, which sets its bad GPUs aside itself.
+  const bool needed = server.tier != nullptr &&
+                      (server.is_pod() || server.slots() * 2 >= pool.slots(server.model_version()));
   return -std::log(std::clamp(chance, 0.03, 0.999)) * (needed ? kNeededWeight : 1) /
          kOddsOfAVerdict;
 }

@@ -20,8 +20,8 @@ bool RetryBudget::has_spare_slot(const Tier& tier) {
   return 2 * tier.retries + 1 <= tier.lent() - tier.needed;
 }
 
-void RetryBudget::earn(Duration elapsed, int slots) {
-  const double rate = kRetryShare * std::max(1, slots);
+void RetryBudget::earn(Duration elapsed, double slots) {
+  const double rate = kRetryShare * std::max(1.0, slots);
   credit_s_ =
       std::min(credit_s_ + rate * to_seconds(elapsed), std::max(kLeastSavingsS, rate * kSavedForS));
 }

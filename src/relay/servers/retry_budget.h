@@ -12,7 +12,7 @@ class RetryBudget {
   // A retry there would take nothing from any turn.
   static bool has_spare_slot(const Tier& tier);
   // The relay has had so many `slots` for the time that has `elapsed`.
-  void earn(Duration elapsed, int slots);
+  void earn(Duration elapsed, double slots);
   // Whether a retry may go to the tier, for something that was last `tried` then. While time is
   // short, that which has waited longest goes first.
   bool allows(Instant now, const Tier& tier, Instant tried);

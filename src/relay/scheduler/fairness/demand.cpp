@@ -31,7 +31,12 @@ constexpr int kSlotsOfASmallPool = 8;
 constexpr Duration kWrongFor = 2s;
 constexpr Duration kTriedAgainAfter = 4s;
 constexpr Duration kTurnOfAPin = 4s;
+constexpr int kServersOfAPod = 2;    // As servers count whether a site hears enough of them.
 constexpr double kNearlyAll = 0.95;  // Like slots differ a little in worth.
+
+std::uint32_t whole(double slots) {
+  return static_cast<std::uint32_t>(std::lround(std::max(0.0, slots)));
+}
 
 // A robot that no tier can serve may be at fault itself. It must not make its site plead for ever
 // more slots, so all tiers of its version count as useful.
@@ -135,7 +140,7 @@ void Demand::Claim::add(const RobotLink& robot, double need, double rate) {
 
 // A slot that would idle for over half of its time is surplus, even if it is the only one. Whoever
 // gets it offers that time as spare.
-double Demand::Claim::level(int held, int nth, double least_weight) const {
+double Demand::Claim::level(double held, double nth, double least_weight) const {
   if (robots == 0 || nth - 0.5 < slots) return held / (pull + least_weight);
   return std::max<double>(held, 0.5) / (std::min(weight, kSurplusWeight * robots) + least_weight);
 }
@@ -146,9 +151,11 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
       all_.pull > 0 ? std::min<double>(pool.lent(), kNearlyAll * all_.slots) / all_.pull : 0;
   loans_.clear();
   all_ = {};
+  asks_ = {};
   standing_by_ = kStandbyWeight;
   pinned_.clear();
   by_version_.clear();
+  const bool has_pods = std::ranges::any_of(pool.tiers(), &Tier::pods);
   double in_line = 0;
   std::uint64_t useful = 0;
   unsuited_.clear();
@@ -161,6 +168,7 @@ void Demand::weigh(Instant now, const Fleet& fleet, const Pool& pool) {
     const double need = need_of(robot, pool);
     if (!robot.turn && robot.servable() && robot.air.duty == 1) ++in_line;
     all_.add(robot, need, rate);
+    if (has_pods) asks_.add(robot, need * robot.air.claimed(), pool);
     useful |= tiers_for(robot, pool);
     std::erase_if(unsuited_,
                   [&](const auto& kind) { return could_use(robot, kind.first, kind.second); });
@@ -219,8 +227,8 @@ double Demand::share_of(const RobotLink& robot, const Pool& pool) const {
 }
 
 void Demand::describe(const Pool& pool, const ServerLink& server, wire::Need& need) const {
-  const int lent = pool.lent();
-  const int lent_of_version = pool.lent(server.model_version());
+  const double lent = pool.lent();
+  const double lent_of_version = pool.lent(server.model_version());
   const auto pinned = pinned_.find(server.model_version());
   const auto level = [&](int more) {
     const int nth = std::max(more, 0);
@@ -229,7 +237,7 @@ void Demand::describe(const Pool& pool, const ServerLink& server, wire::Need& ne
     return static_cast<float>(
         std::min(of_all, pinned->second.level(lent_of_version + more, lent_of_version + nth, 0)));
   };
-  need.set_slots(lent);
+  need.set_slots(whole(lent));
   const bool is_first = lent == 0 && server.tier != nullptr && all_.slots > 0.5 &&
                         pool.slots({}) <= kSlotsOfASmallPool;
   need.set_level_with_one_more(level(1) * (is_first ? kFirstSlot : 1));
@@ -238,7 +246,12 @@ void Demand::describe(const Pool& pool, const ServerLink& server, wire::Need& ne
   need.set_level_with_one_less(level(all_.robots > 0 ? -1 : lent == 0 ? 1 : 0));
   // A level below zero, as of a relay with no slot, asks a server to join before its proofs end.
   if (lent < wanted() && is_awaited(pool, server)) need.set_level_with_one_less(-1);
+  if (server.is_pod()) *need.mutable_ask() = asks_.of(server);
   if (!server.shared()) return;
+  if (server.is_pod()) {
+    *need.mutable_site() = site_need(server.heard(), pool);
+    return;
+  }
   *need.mutable_site() = plea_to(pool, server);
   // One slot is enough to show a mend. Other sites may be able to use the rest.
   if (site_need(server.heard(), pool).useless() > 1 && is_useless(server.heard(), server))
@@ -276,9 +289,11 @@ wire::SiteNeed Demand::count_loans(Instant now, const Pool& pool,
                                    const std::string& version) const {
   wire::SiteNeed loans;
   loans.set_pinned(!version.empty());
+  double borrowed = 0;
   for (const ServerLink& server : pool.servers()) {
     const bool counts = version.empty() || server.model_version() == version;
-    if (counts && server.shared() && !server.is_shadow()) loans.set_servers(loans.servers() + 1);
+    if (counts && server.shared() && !server.is_shadow())
+      loans.set_servers(loans.servers() + (server.is_pod() ? kServersOfAPod : 1));
     if (!server.serving(now)) continue;
     const bool useless = is_useless(now, server);
     const auto worth = static_cast<float>(
@@ -288,11 +303,12 @@ wire::SiteNeed Demand::count_loans(Instant now, const Pool& pool,
       loans.set_own(loans.own() + worth);
       continue;
     }
-    loans.set_borrowed(loans.borrowed() + server.lent());
-    if (useless) loans.set_useless(loans.useless() + server.lent());
-    if (counts)
-      loans.set_elsewhere(loans.elsewhere() + std::max(0, server.slots() - server.lent()));
+    borrowed += server.lent();
+    if (server.is_pod()) continue;
+    if (useless) loans.set_useless(loans.useless() + whole(server.lent()));
+    if (counts) loans.set_elsewhere(loans.elsewhere() + whole(server.slots() - server.lent()));
   }
+  loans.set_borrowed(whole(borrowed));
   return loans;
 }
 
@@ -339,7 +355,7 @@ wire::SiteNeed Demand::plea_to(const Pool& pool, const ServerLink& server) const
   }
   if (server.tier != nullptr && pool.lent(version) > server.tier->lent() &&
       pool.lent(version) - server.lent() >= kEnoughToChoose) {
-    const int beside = std::max(0, server.tier->lent() - server.lent());
+    const double beside = std::max(0.0, server.tier->lent() - server.lent());
     site.set_held(site.held() + static_cast<float>(kLostAlone / (1 + beside)));
   }
   site.set_held(site.held() * static_cast<float>(1 - in_line_.get()));

@@ -10,6 +10,7 @@
 
 #include "base/fading_mean.h"
 #include "relay/robots/fleet.h"
+#include "relay/scheduler/homes.h"
 #include "relay/servers/pool.h"
 
 namespace leash::relay {
@@ -48,7 +49,7 @@ class Demand {
     [[nodiscard]] double wanted() const;
     [[nodiscard]] bool is_worth_a_trade() const { return robots > tried; }
     // With `held` slots, when the slot that it would gain or lose is its `nth`.
-    [[nodiscard]] double level(int held, int nth, double least_weight) const;
+    [[nodiscard]] double level(double held, double nth, double least_weight) const;
   };
 
   void choose_next_pin(Instant now, const Pool& pool);
@@ -66,6 +67,7 @@ class Demand {
   // By version. A large site hears thousands of offers a second, and few of them move a slot.
   mutable std::map<std::string, wire::SiteNeed> loans_;
   Claim all_;
+  Asks asks_;
   std::uint64_t useless_tiers_ = 0;  // A bit for each.
   // The servers' versions and inputs that no robot which wants plans could use.
   std::vector<std::pair<std::string, Inputs>> unsuited_;

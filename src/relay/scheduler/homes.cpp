@@ -1,0 +1,109 @@
+#include "relay/scheduler/homes.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "relay/scheduler/frames.h"
+
+namespace leash::relay {
+namespace {
+
+// Under this load a pod's frames hardly wait, so a robot goes by what the pod can do for it.
+constexpr double kLightLoad = 0.6;
+// A pod may have 1% more load for each so many that it gives a robot more for its credit.
+constexpr double kYieldForLoad = 4;
+// All relays' robots choose at once, by loads that are some calls old. With twice these, loads
+// swing.
+constexpr double kChoosiness = 4;
+constexpr double kChanceOfMove = 0.1;  // At each call, times the share of the price that it saves.
+
+bool can_house(const RobotLink& robot, const Tier& tier, const Pool& pool) {
+  return tier.pods && robot.prospect.on(tier.id) != nullptr && !stays_on_site(robot, tier, pool);
+}
+
+double price_of(const ServerLink& pod, const RobotLink& robot) {
+  return (pod.erratic ? 2 : 1) * std::max(kLightLoad, pod.load()) /
+         std::pow(robot.prospect.on(pod.tier->id)->yield(), 1 / kYieldForLoad);
+}
+
+// By chance, and mostly a cheap one.
+ServerLink* draw_pod(Instant now, const RobotLink& robot, Pool& pool, Random& random) {
+  ServerLink* drawn = nullptr;
+  double total = 0;
+  for (const Tier& tier : pool.tiers()) {
+    if (!can_house(robot, tier, pool)) continue;
+    for (ServerLink* pod : tier.members()) {
+      if (!pod->serving(now)) continue;
+      const double odds = pod->slots() * std::pow(price_of(*pod, robot), -kChoosiness);
+      total += odds;
+      if (random.uniform() * total <= odds) drawn = pod;
+    }
+  }
+  return drawn;
+}
+
+}  // namespace
+
+bool rides_pods(const RobotLink& robot, const Pool& pool) {
+  if (!robot.turn || robot.prospect.options.empty()) return false;
+  const Tier* booked = pool.tier(robot.turn->tier);
+  if (booked == nullptr) booked = pool.tier(robot.prospect.options.front().tier);
+  return booked != nullptr && booked->pods;
+}
+
+const ServerLink* home_of(const RobotLink& robot, const Pool& pool) {
+  const ServerLink* pod = pool.find(robot.turn->home);
+  return pod != nullptr && pod->tier != nullptr && can_house(robot, *pod->tier, pool) ? pod
+                                                                                      : nullptr;
+}
+
+ServerLink* find_home(Instant now, RobotLink& robot, Pool& pool, Random& random) {
+  const ServerLink* home = home_of(robot, pool);
+  if (home == nullptr || !home->serving(now)) home = draw_pod(now, robot, pool, random);
+  robot.turn->home = home != nullptr ? home->channel.link() : LinkId{};
+  return pool.find(robot.turn->home);
+}
+
+void consider_moving(Instant now, RobotLink& robot, Pool& pool, Random& random) {
+  const ServerLink* home = home_of(robot, pool);
+  if (home == nullptr || !random.chance(kChanceOfMove)) return;
+  const ServerLink* other = draw_pod(now, robot, pool, random);
+  if (other != nullptr && random.chance(1 - price_of(*other, robot) / price_of(*home, robot)))
+    robot.turn->home = other->channel.link();
+}
+
+void Asks::add(const RobotLink& robot, double slots, const Pool& pool) {
+  if (!robot.servable() || (robot.turn && !rides_pods(robot, pool))) return;
+  const auto [entry, is_new] = groups_.try_emplace(robot.prospect.tiers);
+  Group& group = entry->second;
+  for (const Tier& tier : pool.tiers()) {
+    if (is_new && tier.pods && (tier.bit() & entry->first) != 0) group.pod_slots += tier.slots();
+  }
+  group.slots += slots;
+  group.weight += robot.useful_weight();
+  if (const ServerLink* home = robot.turn ? home_of(robot, pool) : nullptr) {
+    group.housed += slots;
+    group.homes[home->channel.link()] += slots;
+  }
+}
+
+wire::Ask Asks::of(const ServerLink& pod) const {
+  double slots = 0;
+  double weight = 0;
+  for (const auto& [tiers, group] : groups_) {
+    double part = 0;
+    if (const auto home = group.homes.find(pod.channel.link()); home != group.homes.end()) {
+      part = home->second / group.housed;
+    } else if (group.homes.empty() && pod.tier != nullptr && (tiers & pod.tier->bit()) != 0) {
+      part = pod.slots() / std::max(1.0, group.pod_slots);
+    }
+    slots += part * group.slots;
+    weight += part * group.weight;
+  }
+  wire::Ask ask;
+  ask.set_slots(static_cast<float>(slots));
+  ask.set_weight(static_cast<float>(weight));
+  return ask;
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,58 @@
+// How much credit a pod gives for each slot that it has. It gives more than it has, so that a robot
+// can start before its relay has asked for it, and less as its load nears the limit.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/fading_mean.h"
+#include "base/time.h"
+
+namespace leash::server {
+
+class Governor {
+ public:
+  // A row has come within its relay's credit, at that price.
+  void on_row(Duration price) {
+    ++rows_;
+    charged_ += price;
+  }
+  // The sum over the rows that waited while no GPU was idle.
+  void on_waited(Duration time) { waited_ += time; }
+
+  // A period has `elapsed`, in which the pod had so many `slots`.
+  void review(Duration elapsed, double slots) {
+    const Duration wait = std::exchange(waited_, {}) / std::max(1, std::exchange(rows_, 0));
+    const double used = to_seconds(std::exchange(charged_, {})) / to_seconds(elapsed);
+    wait_.add(wait, kPeriodsInMean);
+    if (slots == 0) return;
+    load_.add(used / slots + kLoadOfWaitingS * to_seconds(wait), kPeriodsInMean);
+    // Pods of one load thus come to one fill. A plain integral would let theirs drift apart.
+    const double aim = 1 + kFillForLoad * std::clamp(kFullLoad - load(), -kMostError, kMostError);
+    fill_ = std::clamp(fill_ + (aim - fill_) / kPeriodsInFill, kLeastFill, kMostFill);
+  }
+
+  [[nodiscard]] double fill() const { return fill_; }
+  // The share of its slots' time that rows take, and more while they wait.
+  [[nodiscard]] double load() const { return load_.get(); }
+  [[nodiscard]] Duration wait() const { return wait_.get(); }
+
+ private:
+  static constexpr double kFullLoad = 0.98;
+  static constexpr double kLoadOfWaitingS = 2;  // Waits show costs that are in no row's price.
+  static constexpr double kFillForLoad = 4;
+  static constexpr double kMostError = 0.3;
+  static constexpr double kLeastFill = 0.7;
+  static constexpr double kMostFill = 1.2;
+  static constexpr int kPeriodsInMean = 2;
+  static constexpr int kPeriodsInFill = 110;
+
+  double fill_ = 1;
+  FadingMean<> load_;
+  FadingMean<Duration> wait_;
+  int rows_ = 0;
+  Duration charged_{};
+  Duration waited_{};
+};
+
+}  // namespace leash::server

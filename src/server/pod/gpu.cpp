@@ -1,0 +1,168 @@
+#include "server/pod/gpu.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <utility>
+
+namespace leash::server {
+namespace {
+
+constexpr int kFailuresInARow = 2;
+constexpr int kSlowPercent = 150;  // Of the pod's usual call, for a single row.
+constexpr Duration kBetweenCopies = 100ms;
+constexpr Duration kTrialWaits = 1s;  // For a lull, at most.
+
+Instant last_wanted(std::span<const PodRow> rows) {
+  return std::ranges::max(rows | std::views::transform(&PodRow::wanted_until));
+}
+
+}  // namespace
+
+bool is_garbled(const wire::ModelOutput& output) {
+  return output.values().empty() ||
+         !std::ranges::all_of(output.values(), [](float value) { return std::isfinite(value); });
+}
+
+Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, std::uint64_t seed)
+    : owner_(owner),
+      model_(model, *this, {options.slots, options.max_batch}, seed,
+             [name, warn = options.warn](const std::string& text) {
+               warn("GPU " + name + ": " + text);
+             }),
+      view_{.name = std::move(name)} {}
+
+void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
+  const CallId id{++runs_made_};
+  const Instant wanted_until = last_wanted(rows);
+  const Run& run = runs_[id] = {std::move(rows), is_copy, now, wanted_until};
+  std::vector<ModelRow> given;
+  given.reserve(run.rows.size());
+  for (const PodRow& row : run.rows) given.push_back(row.for_model());
+  model_.start(now, {.id = id,
+                     .rows = given,
+                     .budget = wanted_until - now,
+                     .slow_frame = std::ranges::any_of(run.rows, &PodRow::slow_frame)});
+}
+
+void Gpu::start_trial(Instant now) {
+  const bool has_slot = ready_ && std::ssize(runs_) < model_.capacity().slots;
+  if (has_slot) offered_trial_ = now;
+  if (!has_slot || !model_.start_trial(now, CallId{runs_made_ + 1})) return;
+  runs_[CallId{++runs_made_}] = {.started = now, .cancel_at = now + kTrialBudget};
+}
+
+bool Gpu::can_put_off_trial(Instant now) const {
+  return model_.capacity().rows > 1 && model_.copies() == 1 && offered_trial_ > now - kTrialWaits;
+}
+
+bool Gpu::is_on_trial() const {
+  return std::ranges::any_of(runs_, [](const auto& run) { return run.second.rows.empty(); });
+}
+
+void Gpu::recall(Instant now, LinkId asker, std::uint64_t request) {
+  for (Run& run : std::views::values(runs_)) {
+    for (PodRow& row : run.rows) {
+      if (row.asker != asker || row.answer.request() != request || run.is_copy) continue;
+      row.wanted_until = std::min(row.wanted_until, now);
+      if (run.cancel_at != kNever) run.cancel_at = last_wanted(run.rows);
+    }
+  }
+}
+
+void Gpu::on_timer(Instant now) {
+  woken_ = now;
+  model_.on_timer(now);
+  for (auto& [id, run] : runs_) {
+    if (now < run.cancel_at) continue;
+    run.cancel_at = kNever;
+    model_.cancel(now, id);
+  }
+}
+
+Instant Gpu::next_timer() const {
+  Instant next = model_.next_timer();
+  if (model_.wants_next_at() > woken_) next = std::min(next, model_.wants_next_at());
+  for (const Run& run : std::views::values(runs_)) next = std::min(next, run.cancel_at);
+  return next;
+}
+
+GpuView::State Gpu::state(Instant now, Duration usual_call) const {
+  if (!ready_) return GpuView::State::kCold;
+  const auto hangs = [&](const Run& run) { return now - run.started > kLongestBudget; };
+  if (std::ranges::count_if(std::views::values(runs_), hangs) >= model_.capacity().slots) {
+    return GpuView::State::kHung;
+  }
+  if (failures_ >= kFailuresInARow) return GpuView::State::kFailing;
+  return usual_call > 0s && model_.call_times().front() > usual_call * kSlowPercent / 100
+             ? GpuView::State::kSlow
+             : GpuView::State::kServing;
+}
+
+int Gpu::free_slots(Instant now) const {
+  if (!ready_) return 0;
+  if (now >= model_.wants_next_at()) return 1;
+  return std::max(0, model_.capacity().slots - static_cast<int>(runs_.size()));
+}
+
+bool Gpu::is_rested(Instant now) const {
+  return ready_ && runs_.empty() && ended_ < now - kBetweenCopies;
+}
+
+GpuView Gpu::view() const {
+  GpuView view = view_;
+  view.model_version = version;
+  view.state = standing;
+  view.slots = model_.capacity().slots;
+  view.call_times = model_.call_times();
+  view.copies = model_.copies();
+  view.known_rows = model_.known_rows();
+  view.busy_slots = std::min(static_cast<int>(runs_.size()), view.slots);
+  view.gathered = gathered;
+  return view;
+}
+
+void Gpu::on_model_ready(Instant now, const std::string& /*named*/) {
+  ready_ = true;
+  failures_ = 0;
+  owner_.on_changed(now);
+}
+
+void Gpu::on_model_lost(Instant now) {
+  ready_ = false;
+  owner_.on_changed(now);
+}
+
+void Gpu::on_model_done(Instant now, CallId id, ModelOutputs outputs) {
+  auto ended = runs_.extract(id);
+  if (!ended) return;
+  Run& run = ended.mapped();
+  const Duration took = std::max<Duration>(now - run.started - model_.waited(), 0s);
+  view_.worked += took;
+  ended_ = now;
+  if (!run.rows.empty()) judge(run, outputs);
+  owner_.on_ended(now, *this, std::move(run), std::move(outputs), took);
+}
+
+// A call says nothing against the GPU if it was given up, or if its frames may be at fault.
+void Gpu::judge(const Run& run, const ModelOutputs& outputs) {
+  const auto is_good = [](const RowOutput& output) { return output && !is_garbled(*output); };
+  const auto is_fault = [](const RowOutput& output) {
+    return output
+               ? is_garbled(*output)
+               : output.error().kind == Failure::kFault || output.error().kind == Failure::kError;
+  };
+  const auto good = std::ranges::count_if(outputs, is_good);
+  if (good > 0) {
+    failures_ = 0;
+  } else if (run.cancel_at != kNever && !run.rows.front().seat.alone &&
+             std::ranges::all_of(outputs, is_fault)) {
+    failures_ = std::min(failures_ + 1, kFailuresInARow);
+  }
+  if (run.is_copy) return;
+  ++view_.calls;
+  view_.answered += good;
+  view_.failed += std::ssize(outputs) - good;
+}
+
+}  // namespace leash::server

@@ -1,0 +1,89 @@
+// One GPU of a pod: its model, with its own proof and curve, and the calls that it runs.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "server/measured_model.h"
+#include "server/pod/batcher.h"
+#include "server/row.h"
+#include "server/server.h"
+
+namespace leash::server {
+
+struct PodRow : Row {
+  LinkId asker{};
+  Seat seat;
+};
+
+class Gpu final : private ModelListener {
+ public:
+  // With no rows it is a trial.
+  struct Run {
+    std::vector<PodRow> rows;
+    bool is_copy = false;  // It only shows how the GPU does, and its answers go nowhere.
+    Instant started;
+    Instant cancel_at = kNever;
+  };
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Its model has come or gone.
+    virtual void on_changed(Instant now) = 0;
+    // Of the call's time, it `took` so long in the model itself.
+    virtual void on_ended(Instant now, Gpu& gpu, Run run, ModelOutputs outputs, Duration took) = 0;
+  };
+
+  // `model` and `owner` must outlive it.
+  Gpu(std::string name, Model& model, Owner& owner, const Options& options, std::uint64_t seed);
+
+  [[nodiscard]] MeasuredModel& model() { return model_; }
+  [[nodiscard]] const MeasuredModel& model() const { return model_; }
+
+  void start(Instant now, std::vector<PodRow> rows, bool is_copy = false);
+  // Gives a free slot to a trial, if one is due.
+  void start_trial(Instant now);
+  // Its proof is whole, and it has lately been offered a slot for a trial.
+  [[nodiscard]] bool can_put_off_trial(Instant now) const;
+  [[nodiscard]] bool is_on_trial() const;
+  // The call is cancelled once none of its rows is wanted.
+  void recall(Instant now, LinkId asker, std::uint64_t request);
+  void on_timer(Instant now);
+  [[nodiscard]] Instant next_timer() const;
+
+  // Beside a pod whose usual call takes so long. Zero: unknown.
+  [[nodiscard]] GpuView::State state(Instant now, Duration usual_call) const;
+  [[nodiscard]] int free_slots(Instant now) const;
+  // It has rested for long enough since its last call to be given a copy.
+  [[nodiscard]] bool is_rested(Instant now) const;
+  [[nodiscard]] const std::map<CallId, Run>& runs() const { return runs_; }
+  [[nodiscard]] GpuView view() const;
+
+  std::string version;
+  GpuView::State standing = GpuView::State::kCold;  // Its pod keeps this and the next.
+  Duration gathered{};
+
+ private:
+  void on_model_ready(Instant now, const std::string& named) override;
+  void on_model_lost(Instant now) override;
+  void on_model_done(Instant now, CallId id, ModelOutputs outputs) override;
+  void judge(const Run& run, const ModelOutputs& outputs);
+
+  Owner& owner_;
+  MeasuredModel model_;
+  std::map<CallId, Run> runs_;
+  std::uint64_t runs_made_ = 0;
+  bool ready_ = false;
+  int failures_ = 0;  // Of calls, in a row.
+  Instant ended_ = Instant::min();
+  Instant offered_trial_ = Instant::min();
+  Instant woken_ = Instant::min();
+  GpuView view_;
+};
+
+// It is no plan at all. Whether it suits its robot is for a relay to say.
+[[nodiscard]] bool is_garbled(const wire::ModelOutput& output);
+
+}  // namespace leash::server

@@ -1,0 +1,404 @@
+// A server of several GPUs. Relays send single frames on credit, which wait in one queue, and each
+// GPU takes a batch as it falls idle. docs/pods.md explains it.
+#include <algorithm>
+#include <list>
+#include <map>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "server/lender.h"
+#include "server/logic.h"
+#include "server/pod/credit.h"
+#include "server/pod/governor.h"
+#include "server/pod/meter.h"
+#include "server/pod/rack.h"
+#include "server/pod/suspects.h"
+#include "wire/stamp.h"
+
+namespace leash::server {
+namespace {
+
+// While more than one slot in so many is idle, no batch waits to fill and no row is turned away.
+constexpr int kOneIdleIn = 4;
+// The queue holds one batch, and so many more for each slot. A row behind those would give up.
+constexpr double kBatchesQueued = 0.7;
+constexpr Duration kInUseFor = 1s;  // After a request.
+
+// Any relay may send any number.
+double believable(float number) { return number > 0 ? std::clamp<double>(number, 1e-6, 1e6) : 0; }
+
+// What a pod keeps of one relay.
+struct Tab {
+  Claim claim;
+  Meter meter;
+  Suspects suspects;
+};
+
+// With no batches to fill and no other site to share with, a frame does best to wait at its relay,
+// which sees every pod's idle slots and has the newest frame. Such a pod lends whole slots, as a
+// lone GPU does. On credit, a slow model would drive half as far (journal/pods.md).
+struct WholeSlots {
+  WholeSlots(Borrowers& borrowers, int most, std::uint64_t seed)
+      : loans(most), lender(borrowers, loans, seed) {}
+
+  Slots loans;  // They hold no calls.
+  Lender lender;
+};
+
+class Pod final : public Logic, private Gpu::Owner {
+ public:
+  Pod(Instant now, const Options& options, wire::Network& network, std::span<Model* const> models,
+      std::uint64_t seed)
+      : Logic(now, options, network, models.front()->sensors(), static_cast<int>(models.size()),
+              seed),
+        rack_(models, *this, options, ~seed),
+        divided_(now),
+        counted_(now) {
+    if (options.max_batch < kLeastBatch && options.sites.empty())
+      whole_.emplace(borrowers_, options.slots * static_cast<int>(models.size()), seed);
+  }
+
+  ModelListener& model(std::size_t gpu) override { return rack_.gpus()[gpu].model(); }
+
+  void on_version(Instant now, std::size_t gpu, const std::string& version) override {
+    rack_.gpus()[gpu].version = version;
+    survey(now);
+  }
+
+  void on_timer(Instant now) override {
+    count_waits(now);
+    for (Gpu& gpu : rack_.gpus()) gpu.on_timer(now);
+    if (borrowers_.is_due(now)) {
+      borrowers_.maintain(now, whole_ ? whole_->loans.begin()->lent_to : LinkId{});
+      std::erase_if(tabs_, [&](const auto& tab) { return borrowers_.find(tab.first) == nullptr; });
+      survey(now);
+      whole_ ? whole_->lender.lend(now) : give_credit(now);
+      for (Gpu& gpu : rack_.gpus()) offer_trial(now, gpu);
+    }
+    serve(now);
+    Logic::on_timer(now);
+  }
+
+  [[nodiscard]] Instant next_timer() const override {
+    Instant next = std::min(borrowers_.next_timer(), serve_at_);
+    for (const Gpu& gpu : rack_.gpus()) next = std::min(next, gpu.next_timer());
+    return next;
+  }
+
+ private:
+  [[nodiscard]] bool has_slack() const { return idle_ > std::max(1, rack_.slots() / kOneIdleIn); }
+
+  // A hung call holds a whole slot for its own relay alone. Credit is for all, and must shrink.
+  [[nodiscard]] int slots() const { return rack_.slots() + (whole_ ? rack_.hung_slots() : 0); }
+
+  void survey(Instant now) {
+    rack_.survey(now);
+    if (rack_.version() != borrowers_.version()) borrowers_.set_version(rack_.version());
+    if (whole_) whole_->loans.resize(slots());
+    if ((slots() > 0) == borrowers_.has_model()) return;
+    slots() > 0 ? borrowers_.on_model_ready(now) : borrowers_.on_model_lost(now);
+  }
+
+  void give_credit(Instant now) {
+    const Duration elapsed = std::max<Duration>(now - std::exchange(divided_, now), 1ms);
+    governor_.review(elapsed, rack_.worth());
+    std::vector<Claim> claims;
+    for (const Borrower& relay : borrowers_.all()) {
+      const wire::Need& need = relay.need;
+      const bool asks = relay.can_borrow(now) && borrowers_.serving() && !borrowers_.is_shadow();
+      claims.push_back({.site = relay.site,
+                        .slots = asks ? believable(need.ask().slots()) : 0,
+                        .weight = std::max(1e-6, believable(need.ask().weight())),
+                        .site_wants = believable(need.site().wanted() - need.site().own())});
+    }
+    divide(governor_.fill() * rack_.worth(), claims);
+    for (auto claim = claims.begin(); const Borrower& relay : borrowers_.all()) {
+      Tab& tab = tabs_[relay.link()];
+      tab.claim = *claim++;
+      tab.meter.earn(elapsed, tab.claim.credit, tab.claim.site_credit, rack_.price_of(1));
+    }
+  }
+
+  void on_need(Instant now, Borrower& from, bool is_news) override {
+    if (whole_ && is_news) whole_->lender.lend(now, &from);
+    if (!from.starves()) return;
+    for (Gpu& gpu : rack_.gpus()) gpu.model().join_early(now);
+  }
+
+  void on_request(Instant now, Borrower& from, wire::Request& request) override {
+    count_waits(now);
+    Tab& tab = tabs_[from.link()];
+    const bool alone = request.slow_frame() || tab.suspects.goes_alone(now, request.robot());
+    const auto planned = static_cast<int>(
+        std::clamp<std::size_t>(alone ? 1 : request.planned_rows(), 1, rack_.usual().size()));
+    const bool overdrawn = is_overdrawn(from, request);
+    const bool has_room = overdrawn ? has_slack() && !tab.claim.capped : !is_crowded();
+    view_.overdrawn += overdrawn ? 1 : 0;
+    if (!overdrawn) governor_.on_row(rack_.price_of(planned));
+    std::optional<Row> row = admit(now, from, request, has_room);
+    if (!row) return;
+    if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
+    if (!overdrawn && !alone) rack_.on_planned(planned);
+
+    const Instant useless = std::min(row->useless, row->wanted_until);
+    const Seat seat = seat_for(now, useless - Duration(request.sooner_us()), useless, planned,
+                               alone, rack_.usual());
+    const auto due = [](const PodRow& one) { return one.seat.due; };
+    const PodRow& queued = *queue_.insert(std::ranges::upper_bound(queue_, seat.due, {}, due),
+                                          {std::move(*row), from.link(), seat});
+    for (Gpu& gpu : rack_.gpus()) {
+      if (!rack_.takes_rows(gpu) && !alone && gpu.is_rested(now))
+        gpu.start(now, {queued}, /*is_copy=*/true);
+    }
+    rack_.gpus().front().model().prepare(queued.observation);
+    serve(now);
+  }
+
+  [[nodiscard]] bool is_overdrawn(const Borrower& from, const wire::Request& request) const {
+    if (borrowers_.is_shadow()) return false;
+    if (!whole_) return tabs_.at(from.link()).meter.overdrawn();
+    // One call may wait for each slot that is lent.
+    return std::ssize(rows_of(from)) >= lent_to(from) * (request.may_wait() ? 2 : 1);
+  }
+
+  [[nodiscard]] bool is_crowded() const {
+    return !whole_ && static_cast<double>(queue_.size()) >=
+                          (1 + kBatchesQueued * rack_.slots()) * rack_.usual_rows();
+  }
+
+  void on_cancel(Instant now, LinkId link, std::uint64_t request) override {
+    count_waits(now);
+    hand_back_if(now, wire::Answer::CANCELLED, [&](const PodRow& row) {
+      return row.asker == link && row.answer.request() == request;
+    });
+    for (Gpu& gpu : rack_.gpus()) gpu.recall(now, link, request);
+    serve(now);
+  }
+
+  void hand_back_if(Instant now, wire::Answer::Outcome outcome, const auto& goes_back) {
+    for (auto row = queue_.begin(); row != queue_.end();) {
+      if (!goes_back(*row)) {
+        ++row;
+        continue;
+      }
+      PodRow gone = std::move(*row);
+      row = queue_.erase(row);
+      if (Borrower* to = borrowers_.find(gone.asker)) hand_back(now, *to, gone.answer, outcome);
+    }
+  }
+
+  // Call it before the queue changes, or a GPU starts or ends a call.
+  void count_waits(Instant now) {
+    const Duration elapsed = now - std::exchange(counted_, now);
+    if (idle_ == 0) governor_.on_waited(elapsed * std::ssize(queue_));
+    if (gatherer_ != nullptr) gatherer_->gathered += elapsed;
+  }
+
+  void serve(Instant now) {
+    serve_at_ = kNever;
+    gatherer_ = nullptr;
+    idle_ = rack_.free_slots(now);
+    hand_back_if(now, wire::Answer::REFUSED,
+                 [&](const PodRow& row) { return rack_.slots() == 0 || now >= row.seat.gives_up; });
+    // The GPUs take turns to be asked first, so that all stay timed.
+    const std::size_t count = rack_.gpus().size();
+    for (std::size_t turn = 0, first = batches_; turn < count && !queue_.empty(); ++turn) {
+      Gpu& gpu = rack_.gpus()[(first + turn) % count];
+      while (rack_.takes_rows(gpu) && gpu.free_slots(now) > 0 && feed(now, gpu)) --idle_;
+    }
+    for (const PodRow& row : queue_) serve_at_ = std::min(serve_at_, row.seat.gives_up);
+  }
+
+  // True if the GPU has taken a batch.
+  bool feed(Instant now, Gpu& gpu) {
+    std::vector<std::list<PodRow>::iterator> rows;
+    std::vector<Seat> seats;
+    for (auto row = queue_.begin(); row != queue_.end(); ++row) {
+      if (!row->version.empty() && row->version != gpu.version) continue;
+      if (row->seat.alone && !rows.empty()) continue;
+      rows.push_back(row);
+      seats.push_back(row->seat);
+    }
+    if (rows.empty()) return false;
+    const Batch batch =
+        next_batch(now, seats, gpu.model().call_times(), rack_.usual(), !has_slack());
+    if (now < batch.not_before) {
+      serve_at_ = std::min(serve_at_, batch.not_before);
+      gatherer_ = &gpu;
+      return false;
+    }
+    std::vector<PodRow> taken;
+    for (const auto row : rows | std::views::take(batch.rows)) {
+      taken.push_back(std::move(*row));
+      queue_.erase(row);
+    }
+    ++batches_;
+    gpu.start(now, std::move(taken));
+    return true;
+  }
+
+  void offer_trial(Instant now, Gpu& gpu) {
+    if (!borrowers_.leaving()) rack_.offer_trial(now, gpu, std::ssize(queue_) < rack_.usual_rows());
+  }
+
+  void on_changed(Instant now) override {
+    count_waits(now);
+    survey(now);
+    serve(now);
+  }
+
+  void on_ended(Instant now, Gpu& gpu, Gpu::Run run, ModelOutputs outputs, Duration took) override {
+    count_waits(now);
+    view_.worked += took;
+    if (gpu.state(now, rack_.usual_call()) != gpu.standing) survey(now);
+    offer_trial(now, gpu);
+    // The GPU works on while the answers leave.
+    serve(now);
+    if (run.is_copy) return;
+    for (std::size_t i = 0; i < run.rows.size(); ++i) {
+      const auto is_askers = [&](const PodRow& row) { return row.asker == run.rows[i].asker; };
+      const bool is_last = std::ranges::none_of(std::span(run.rows).subspan(i + 1), is_askers);
+      answer(now, run.rows[i], std::move(outputs[i]), run.rows.size(), took, is_last);
+    }
+  }
+
+  // The last answer to each relay speaks for the call. An offer in an earlier one would say that
+  // the later rows had been lost.
+  void answer(Instant now, PodRow& row, RowOutput output, std::size_t rows, Duration took,
+              bool is_last) {
+    if (const auto tab = tabs_.find(row.asker); tab != tabs_.end())
+      note_outcome(now, tab->second, row, output, rows, took);
+    // The model's words may quote any row of the batch.
+    if (!output && rows > 1) output.error().message = "the model failed on a batch that held it";
+    wire::Envelope message;
+    wire::Answer& answer = *message.mutable_answer() = settle(now, row, std::move(output));
+    answer.set_waited_us(wire::to_wire(now - row.seat.came - took));
+    answer.set_took_us(wire::to_wire(took));
+    if (is_last) answer.set_call_rows(rows);
+    if (Borrower* asker = borrowers_.find(row.asker)) {
+      if (is_last) borrowers_.fill_offer(now, *asker, *answer.mutable_offer());
+      asker->channel.send(message);
+    }
+    if (is_last && answer.outcome() != wire::Answer::FAILED)
+      answer.set_call_us(wire::to_wire(took));
+    if (answer.has_output() || answer.call_us() > 0)
+      borrowers_.send_copy(now, row.asker, row.standby, message);
+  }
+
+  // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
+  static void note_outcome(Instant now, Tab& tab, const PodRow& row, const RowOutput& output,
+                           std::size_t rows, Duration took) {
+    const std::string& robot = row.answer.robot();
+    if (!output && output.error().kind == Failure::kRejected) {
+      tab.suspects.on_rejected(now, robot);
+      if (rows > 1) tab.meter.charge(took);
+    } else if (now >= row.wanted_until) {
+      if (row.seat.alone) tab.meter.charge(took);
+    } else if (output) {
+      tab.suspects.on_answered(robot);
+    } else if (output.error().kind != Failure::kBusy) {
+      tab.suspects.on_failed(robot);
+    }
+  }
+
+  struct Held {
+    std::uint64_t request = 0;
+    Instant started = kNever;
+  };
+
+  [[nodiscard]] std::vector<Held> rows_of(const Borrower& relay) const {
+    std::vector<Held> held;
+    const auto add = [&](const auto& rows, Instant started) {
+      for (const PodRow& row : rows) {
+        if (row.asker == relay.link()) held.push_back({row.answer.request(), started});
+      }
+    };
+    for (const Gpu& gpu : rack_.gpus()) {
+      for (const Gpu::Run& run : std::views::values(gpu.runs())) {
+        if (!run.is_copy) add(run.rows, run.started);
+      }
+    }
+    add(queue_, kNever);
+    return held;
+  }
+
+  [[nodiscard]] int lent_to(const Borrower& relay) const {
+    return static_cast<int>(std::ranges::count(whole_->loans, relay.link(), &Slot::lent_to));
+  }
+
+  [[nodiscard]] double credit_of(const Borrower& relay) const {
+    const auto tab = tabs_.find(relay.link());
+    return tab == tabs_.end() ? 0 : tab->second.claim.credit;
+  }
+
+  void describe(Instant now, const Borrower& to, wire::Offer& offer) const override {
+    rack_.describe(offer);
+    offer.set_slots(slots_configured());
+    const std::vector<Held> held = rows_of(to);
+    for (const Held& row : held) offer.add_running(row.request);
+    if (whole_) return describe_loan(now, to, held, offer);
+    // A relay that has never asked for credit may be too old to know of it.
+    if (!to.need.has_ask()) offer.set_serving(false);
+    offer.mutable_credit()->set_slots(offer.serving() ? static_cast<float>(credit_of(to)) : 0);
+    offer.mutable_credit()->set_load(static_cast<float>(governor_.load()));
+  }
+
+  void describe_loan(Instant now, const Borrower& to, std::span<const Held> held,
+                     wire::Offer& offer) const {
+    if (!offer.serving()) return;
+    const int lent = lent_to(to);
+    offer.set_lent(lent);
+    offer.set_free(std::clamp(lent - static_cast<int>(held.size()), 0, idle_));
+    const Duration call = rack_.usual_call();
+    auto& frees = *offer.mutable_frees_in_us();
+    for (const Held& row : held) {
+      if (row.started == kNever && !frees.empty()) {
+        *std::ranges::min_element(frees) += wire::to_wire(call);
+      } else if (row.started != kNever && now < row.started + call) {
+        frees.Add(wire::to_wire(row.started + call - now));
+      }
+    }
+  }
+
+  void describe(View& view) const override {
+    rack_.describe(view);
+    view.queued = static_cast<int>(queue_.size());
+    view.mean_wait = governor_.wait();
+    view.fill = governor_.fill();
+    for (const Tab& tab : std::views::values(tabs_)) view.credit += tab.claim.credit;
+  }
+
+  [[nodiscard]] bool lends_to(const Borrower& relay) const override {
+    if (whole_) return lent_to(relay) > 0;
+    return credit_of(relay) > 0 || relay.asked > relay.offered - kInUseFor;
+  }
+
+  [[nodiscard]] int slots_configured() const override { return std::max(1, slots()); }
+
+  [[nodiscard]] bool is_idle() const override {
+    return queue_.empty() &&
+           std::ranges::all_of(rack_.gpus(), [](const Gpu& gpu) { return gpu.runs().empty(); });
+  }
+
+  Rack rack_;
+  std::list<PodRow> queue_;  // In order of due time.
+  std::map<LinkId, Tab> tabs_;
+  Governor governor_;
+  std::optional<WholeSlots> whole_;
+  Instant divided_;
+  Instant counted_;
+  Instant serve_at_ = kNever;
+  Gpu* gatherer_ = nullptr;  // It is idle, and waits for its batch to fill.
+  int idle_ = 0;             // Slots.
+  std::size_t batches_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Logic> make_pod(Instant now, const Options& options, wire::Network& network,
+                                std::span<Model* const> models, std::uint64_t seed) {
+  return std::make_unique<Pod>(now, options, network, models, seed);
+}
+
+}  // namespace leash::server
