@@ -297,7 +297,8 @@ class Pod final : public Logic, private Gpu::Owner {
       if (row.seat.alone) tab.meter.charge(took);
     } else if (output) {
       tab.suspects.on_answered(robot);
-    } else if (output.error().kind != Failure::kBusy) {
+    } else if (rows > 1 || output.error().kind != Failure::kBusy) {
+      // The search for a bad row may have run out of time.
       tab.suspects.on_failed(robot);
     }
   }

@@ -20,10 +20,10 @@ class Suspects {
     int& owed = owed_by(robot);
     owed = std::max(0, owed - 1);
   }
-  // Its call failed, perhaps for another row or for the GPU.
+  // Its call failed, perhaps for the GPU or for another row.
   void on_failed(const std::string& robot) {
     int& owed = owed_by(robot);
-    owed = std::max(owed, 1);
+    owed = std::max(owed, kAnswersToExcuse);
   }
   // The frame was at fault. Robots that are new here may well send such frames too.
   void on_rejected(Instant now, const std::string& robot) {
@@ -32,6 +32,7 @@ class Suspects {
   }
 
  private:
+  static constexpr int kAnswersToExcuse = 2;
   static constexpr int kAnswersToClear = 32;
   static constexpr Duration kWaryFor = 10s;
   static constexpr std::size_t kMostRobots = 8192;
