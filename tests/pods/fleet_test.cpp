@@ -50,7 +50,8 @@ struct Region {
 };
 
 std::string fault(std::string_view kind, std::string_view target, std::string_view more = "") {
-  return fmt::format("[[faults]]\nkind = '{}'\ntarget = '{}'\nat_s = 10.5\n{}\n", kind, target, more);
+  return fmt::format("[[faults]]\nkind = '{}'\ntarget = '{}'\nat_s = 10.5\n{}\n", kind, target,
+                     more);
 }
 
 double fresh_at(const Simulated& run, int site) {
@@ -83,8 +84,8 @@ TEST(Pods, RobotsSpreadOverPodsAndLeaveOneThatDies) {
 }
 
 TEST(Pods, ABadGpuCostsOnlyItsShare) {
-  for (const std::string& its : {fault("kill", "pool:2"), fault("pause", "pool:2"),
-                                 fault("slow", "pool:2", "factor = 4")}) {
+  for (const std::string& its :
+       {fault("kill", "pool:2"), fault("pause", "pool:2"), fault("slow", "pool:2", "factor = 4")}) {
     EXPECT_GT((Region{.gpus = 5, .pod = 5, .more = its}.run().report.fresh_share), 0.96) << its;
   }
 }
@@ -118,16 +119,17 @@ TEST(Pods, PinnedRobotsHaveTheirPodAndOthersKeepClearOfIt) {
 }
 
 TEST(Pods, RobotsFallBackWhenTheirPinsPodDies) {
-  const Simulated run = Region{
-      .sites = 4,
-      .first_robots = "model_version = 'next'\nfallback_version = 'fake-1'",
-      .more = canary() + fault("kill", "canary")}.run();
+  const Simulated run =
+      Region{.sites = 4,
+             .first_robots = "model_version = 'next'\nfallback_version = 'fake-1'",
+             .more = canary() + fault("kill", "canary")}
+          .run();
   EXPECT_GT(fresh_at(run, 0), 0.9);
 }
 
 TEST(Pods, ASiteUsesPodsAndLoneServersTogether) {
-  const std::string lone = fmt::format("[[servers]]\nname = 'lone'\nplace = 'zone'\ncount = 4{}",
-                                       kBatchingGpus);
+  const std::string lone =
+      fmt::format("[[servers]]\nname = 'lone'\nplace = 'zone'\ncount = 4{}", kBatchingGpus);
   const Simulated run = Region{.sites = 2, .robots = 34, .more = lone}.run();
   EXPECT_GT(run.report.fresh_share, 0.9);
 }
