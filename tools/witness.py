@@ -12,6 +12,7 @@ import gc
 import math
 import os
 import re
+import select
 import signal
 import subprocess
 import sys
@@ -29,6 +30,7 @@ HOGGED_S, LENT_S = 0.7, 0.06
 
 TRIALS = 3
 LATEST_TRIAL_S = 240  # After the first began.
+LONGEST_VOID_S, LONGEST_LATE_VOID_S = 100, 15  # Before LEASH_RETRY_UNTIL, and after it.
 CALM_S, WAIT_FOR_CALM_S = 1, 5
 NO_VERDICT = 77
 UNWATCHED = ("NO WITNESS: real-time priority is refused, so every trial counts, even if the host "
@@ -166,22 +168,30 @@ def _wait_for_calm() -> None:
             time.sleep(0.05)
 
 
-def judge(trial: Callable[[], tuple[str, bool]], say: Callable[[str], object]) -> str:
+def judge(trial: Callable[[Callable[[], bool]], tuple[str, bool]],
+          say: Callable[[str], object]) -> str:
     """Makes trials until one counts. Each gives a word for its result, and whether that binds on
     any host. Returns nothing if the last trial's result stands, and otherwise why there is none.
 
+    A trial may end itself once its argument says that it is void and has run too long.
     No trial is repeated after LEASH_RETRY_UNTIL, in seconds since 1970, which bounds a whole run.
     """
     if not may_watch():
         say(UNWATCHED)
         with watching():  # Some tests ask its timers about a moment of their own.
-            trial()
+            trial(lambda: False)
         return ""
-    latest = min(time.time() + LATEST_TRIAL_S, float(os.environ.get("LEASH_RETRY_UNTIL", "inf")))
+    until = float(os.environ.get("LEASH_RETRY_UNTIL", "inf"))
+    latest = min(time.time() + LATEST_TRIAL_S, until)
+
+    def is_hopeless() -> bool:
+        patience_s = LONGEST_VOID_S if time.time() < until else LONGEST_LATE_VOID_S
+        return now() > began + patience_s and bool(record.why_void(math.inf))
+
     for number in range(1, TRIALS + 1):
         with watching() as record:
             began = now()
-            result, binds = trial()
+            result, binds = trial(is_hopeless)
         if binds or not (why := record.why_void(now() - began)):
             return ""
         say(f"HOST STALLED in trial {number}, which {result}: {why}")
@@ -197,6 +207,13 @@ def _confine(count: int) -> None:
     os.sched_setaffinity(0, (cores[first:] + cores[:first])[:count])
 
 
+def _kill_session(leader: int) -> None:
+    for process in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(process) == leader:
+                os.kill(process, signal.SIGKILL)
+
+
 def main(command: list[str]) -> int:
     count, status = 2, 0
     if command[:1] == ["--cores"]:
@@ -207,21 +224,30 @@ def main(command: list[str]) -> int:
     if "--gtest_list_tests" in command:  # CMake lists tests through their launcher.
         os.execvp(command[0], command)
 
-    def trial() -> tuple[str, bool]:
+    def trial(is_hopeless: Callable[[], bool]) -> tuple[str, bool]:
         nonlocal status
-        has_binding_words = False
+        said, is_cut_short = b"", False
         # Linux shares a core out by session, and the caller's may hold dozens of other jobs.
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0,
                               start_new_session=True) as run:
+            assert run.stdout
             try:
-                for line in run.stdout or ():
-                    has_binding_words |= bool(BINDING.search(line.decode(errors="replace")))
-                    sys.stdout.buffer.write(line)
-                    sys.stdout.buffer.flush()
+                while not (is_cut_short := is_hopeless()):
+                    if select.select([run.stdout], [], [], 1)[0]:
+                        if not (more := run.stdout.read(1 << 16)):
+                            break
+                        said += more
+                        sys.stdout.buffer.write(more)
+                        sys.stdout.buffer.flush()
             except BaseException:
                 os.killpg(run.pid, signal.SIGTERM)
                 raise
+            if is_cut_short:
+                _kill_session(run.pid)
+        has_binding_words = bool(BINDING.search(said.decode(errors="replace")))
         status = run.returncode if run.returncode >= 0 else 128 - run.returncode
+        if is_cut_short:
+            return "was cut short", has_binding_words
         if status > 128:
             print(f"CRASHED: {command[0]} ended with status {status}", flush=True)
         return "failed" if status else "passed", status > 128 or status != 0 and has_binding_words

@@ -29,12 +29,12 @@ def pytest_sessionstart(session):
 def pytest_runtest_protocol(item):
     """Each trial has a process to itself, so that it may enter namespaces and leave threads."""
     reports, remarks = [], []
-    timeout_s, _ = signal.getitimer(signal.ITIMER_REAL)  # pytest-timeout's.
+    # pytest-timeout's alarm would end the whole run here, so the trial's own process takes it.
+    item.timeout_s, _ = signal.getitimer(signal.ITIMER_REAL)
 
-    def trial():
-        signal.setitimer(signal.ITIMER_REAL, timeout_s)
+    def trial(_):
+        signal.setitimer(signal.ITIMER_REAL, item.timeout_s and item.timeout_s + 120)
         reports[:] = pytest_forked.forked_run_report(item)
-        signal.setitimer(signal.ITIMER_REAL, timeout_s)
         failures = [report for report in reports if report.failed]
         if not failures:
             return "skipped" if any(report.skipped for report in reports) else "passed", False
@@ -60,6 +60,7 @@ def pytest_runtest_protocol(item):
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     os.setsid()  # Linux shares a core out by session, and this one may hold dozens of other jobs.
+    signal.setitimer(signal.ITIMER_REAL, item.timeout_s, 30)
     gc.freeze()  # A collection of pytest's own objects would hold up the test's models and lines.
     seed_this_process(item.nodeid)
 

@@ -57,8 +57,9 @@ def compile_cpp(source, program, flags, libraries, **how):
 
 def _own_ports():
     """Tests that run side by side each have a part of the range, so that none takes the port of
-    another's node while that node is down."""
-    low, high = map(int, os.environ.get("PORTS", "20000-32000").split("-"))
+    another's node while that node is down. The range lies above those that Linux hands out, and
+    above DDS's, to each of which the tests of tests/ros send their announcements."""
+    low, high = map(int, os.environ.get("PORTS", "61000-65500").split("-"))
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     return range(low + worker, high + 1, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)))
 

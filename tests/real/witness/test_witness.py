@@ -22,7 +22,7 @@ def own_run(monkeypatch):
         pytest.skip("no real-time priority")
     monkeypatch.delenv("LEASH_RETRY_UNTIL", raising=False)
     monkeypatch.delenv("PYTEST_XDIST_WORKER", raising=False)
-    needs_calm(now(), now() + 600)  # A real stall would change the count of trials.
+    needs_calm(now(), now() + 7)  # A real stall would change the count of trials.
 
 
 def judge(script, folder, *prefix):
@@ -48,6 +48,11 @@ def test_a_failure_on_a_calm_host_is_not_tried_again(tmp_path):
 def test_void_trials_that_pass_give_no_verdict(tmp_path, prefix, most):
     status, trials, said = judge(STALL, tmp_path, *prefix)
     assert (status, trials) == (77, most) and said.splitlines()[-1].startswith(NONE)
+
+
+def test_late_in_a_run_a_void_trial_that_drags_on_is_cut_short(tmp_path):
+    status, _, said = judge(f"{STALL}; sleep 900", tmp_path, "env", "LEASH_RETRY_UNTIL=1")
+    assert status == 77 and "cut short" in said
 
 
 @pytest.mark.parametrize("ending", ["kill -SEGV $$", "echo BROKEN PROMISE; exit 1",
@@ -94,7 +99,7 @@ def test_the_rule(tmp_path, lines, is_void):
 
 
 CASES = """
-import os, pathlib, signal
+import os, pathlib, pytest, signal
 from rig.stalls import own_record
 from rig.verdicts import promise
 
@@ -107,6 +112,8 @@ def stall(once=""):
 def test_fails_only_when_void(): assert not stall("a")
 def test_passes_only_when_void(): assert stall("b")
 def test_always_void(): stall()
+@pytest.mark.timeout(1)
+def test_hangs(): signal.pause()
 def test_dies(): stall(), os.kill(os.getpid(), signal.SIGKILL)
 def test_its_program_crashes(site): stall(), site.spawn("x", "sh", "-c", "kill -SEGV $$").wait()
 def test_breaks_a_promise():
@@ -132,6 +139,7 @@ def test_pytest_judges_by_the_same_rules(tmp_path, monkeypatch):
     for line in ("PASSED test_cases.py::test_fails_only_when_void",
                  "FAILED test_cases.py::test_passes_only_when_void",
                  "FAILED test_cases.py::test_dies",
+                 "FAILED test_cases.py::test_hangs",
                  "FAILED test_cases.py::test_breaks_a_promise",
                  "ERROR test_cases.py::test_its_program_crashes",
                  "ERROR test_cases.py::test_its_log_breaks_a_promise"):
