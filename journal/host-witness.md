@@ -53,7 +53,7 @@ one stall of 25 ms still voids any test of under 5 s, which is cheap to repeat. 
 Three tests failed at 0.4%, and the rule let that stand. They were crowded: 3.5 tests to a core. With 1.5 to a core and a lighter rig, the same three passed twice each under
 those stalls. `test_a_policy_that_samples…` is the most sensitive to ordinary load: it took 31 s with cores to spare and 80 s crowded, and may take 120.
 
-Under stalls of 10% to 35%, over 400 C++ trials and about 190 in Python were void, and none reported a crash or a broken promise.
+Under stalls of 10% to 35%, over 400 C++ trials and about 150 in Python were void, and none reported a crash or a broken promise.
 
 ## What went wrong on the way
 
