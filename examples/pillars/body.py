@@ -6,6 +6,7 @@ Leash: commands come to its motor controller as text.
 
 import contextlib
 import math
+import os
 import socket
 from collections import deque
 from typing import Any, TextIO
@@ -45,6 +46,9 @@ class Body:
         self.pillars = [ode.GeomCapsule(None, each.radius, 2) for each in yard.PILLARS.values()]
         for shape, pillar in zip(self.pillars, yard.PILLARS.values()):
             shape.setPosition((pillar.x, pillar.y, 0))
+        if "GLASS" in os.environ:  # A pane before the red pillar, which no picture shows.
+            self.pillars.append(ode.GeomBox(None, (0.1, 0.8, 2)))
+            self.pillars[-1].setPosition((1.2, 0, 0))
         self.hull = self._part(ode.GeomBox(None, (0.56, 0.5, 0.1)), 30, 0.3, (0, 0, RADIUS_M))
         self.chassis = self.hull.getBody()
         self.feet: list[tuple[Any, float, Any]] = []

@@ -73,7 +73,7 @@ def drive(flags: argparse.Namespace, net: Path, folder: Path, ms: int) -> None:
     settings = {"server.slots": flags.slots, "server.model.image.width": train.WIDTH,
                 "server.model.image.height": train.HEIGHT, "server.model.state.name": '""',
                 "server.model.instruction.warm_up": '"go to the red pillar"',
-                "robot.limits.expire_after_ms": flags.expiry}
+                "robot.limits.expire_after_ms": flags.expiry, "robot.pose_on_map": "true"}
     with Run(folder) as run:
         run.start("model", sys.executable, "-B", HERE / "serve.py", net, ms, flags.clip)
         run.start("sandbox", "leash", "sandbox", folder / "site", "--pretend", "--robots",
@@ -81,11 +81,22 @@ def drive(flags: argparse.Namespace, net: Path, folder: Path, ms: int) -> None:
                   *(f"--set={key}={value}" for key, value in settings.items()))
         print("Watch it live at", run.first_line("sandbox.out").split()[-1], file=sys.stderr)
         for name in robots:
-            run.start(name, sys.executable, "-B", HERE / "robot.py", folder / f"site/{name}.toml",
-                      folder / f"{name}.track")
+            glass = ["env", "GLASS=1"] if flags.rescue and name == robots[0] else []
+            run.start(name, *glass, sys.executable, "-B", HERE / "robot.py",
+                      folder / f"site/{name}.toml", folder / f"{name}.track")
+        key = folder / "site/operator.key"
+        if flags.rescue == "script":
+            run.start("rescue", sys.executable, "-B", HERE / "rescue.py", key, flags.address)
+        elif flags.rescue:
+            run.start("desk", "leash", "desk", "--key", key, "--relay", flags.address)
+            print("Free robot-1 at", run.first_line("desk.out").split()[-1], file=sys.stderr)
         for name in robots:
             run.first_line(f"{name}.track")
+        told = 0
         for _ in run.while_well(flags.seconds):
+            for line in lines_of(folder / "rescue.out")[told:]:
+                print(line, file=sys.stderr)
+                told += 1
             if all(len(lines_of(folder / f"{name}.out")) >= flags.tasks for name in robots):
                 break
 
@@ -134,6 +145,8 @@ def main() -> None:
     parser.add_argument("--ms", type=positive, nargs="+", default=[150],
                         help="the times that the model takes, with a run for each (150)")
     parser.add_argument("--clip", action="store_true", help="clip each plan to the robot's limits")
+    parser.add_argument("--rescue", choices=("script", "by-hand"),
+                        help="put glass in the first robot's way, and have it driven out so")
     parser.add_argument("--address", default="127.0.0.1:7300", help="the relay's")
     parser.add_argument("--out", type=Path, default="out/pillars", help="for the net and the runs")
     flags = parser.parse_args()

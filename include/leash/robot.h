@@ -189,6 +189,9 @@ class Robot {
   // Logs the note's first 200 bytes, and keeps every frame from 20 s before until 10 s after, as a
   // halt does. See docs/incidents.md.
   void mark(std::string note = {});
+  // Puts the robot in the queue for a person, with the reason's first 120 bytes, and marks that. It
+  // drives on. An empty reason withdraws it, and so does a takeover. See docs/takeover.md.
+  void ask_for_help(std::string why);
 
   // Drops every other task, and ends the plan that is driving, even if the instruction is the same.
   // An empty one parks the robot.

@@ -48,6 +48,7 @@ void add_capacity(CLI::App& app);
 void add_audit(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_order(CLI::App& app);
+void add_desk(CLI::App& app);
 void add_fake_model(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_log(CLI::App& app);

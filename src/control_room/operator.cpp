@@ -10,6 +10,7 @@
 #include "base/quotes.h"
 #include "base/time.h"
 #include "base/try.h"
+#include "control_room/access.h"
 #include "control_room/replies.h"
 #include "control_room/selection.h"
 #include "io/net/secure_network.h"
@@ -147,28 +148,7 @@ Result<std::unique_ptr<Call>> Call::open(const Operator& caller, const Manner& m
   if (!(manner.timeout_s >= 0.1 && manner.timeout_s <= 3600)) {
     return fail("a timeout must be from 0.1 to 3600 s");
   }
-  const io::NodeKey key = TRY(io::read_key(caller.key_file));
-  if (key.claim.identity.role != wire::Role::kOperator) {
-    return fail("{} is a {}'s key; issue one with --role operator", caller.key_file.string(),
-                io::to_string(key.claim.identity.role));
-  }
-  for (const std::string& relay : caller.relays) TRY(io::split_address(relay));
-  orders::Seeds seeds;
-  for (const wire::Site& site : key.sites()) seeds[site.name] = site.relays;
-  if (seeds.empty() && caller.relays.empty()) {
-    return fail("give the address of a relay, such as --relay 10.0.0.7:7300");
-  }
-  if (seeds.empty()) seeds[""] = caller.relays;
-  for (const std::string& relay : caller.relays) {
-    const auto has_it = [&](const auto& site) {
-      return std::ranges::count(site.second, relay) > 0;
-    };
-    if (caller.insists_on_relays && std::ranges::none_of(seeds, has_it)) {
-      return fail(
-          "{} has its sites' own addresses, and {} is none of them; choose a key with --key",
-          caller.key_file.string(), relay);
-    }
-  }
+  const auto [key, seeds] = TRY(access_of(caller));
   return std::make_unique<Call>(key, seeds, manner, caller.is_interrupted);
 }
 

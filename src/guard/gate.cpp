@@ -36,6 +36,7 @@ Epoch Gate::grant_epoch(LinkId link) {
 }
 
 bool Gate::allows(std::string_view model_version) const {
+  if (driver_ != Driver{}) return true;
   return model_version_.empty() || model_version == model_version_ || model_version == fallback_;
 }
 
@@ -61,6 +62,7 @@ std::optional<Refusal> Gate::check_labels(LinkId link, const Plan& plan) const {
   if (plan.boot != boot_) return Refusal::kOtherBoot;
   if (plan.epoch != epoch_) return Refusal::kOtherEpoch;
   if (link != link_) return Refusal::kOtherLink;
+  if (plan.driver != driver_) return Refusal::kOtherDriver;
   if (!still_counts(plan.instruction, instruction_, chained_)) return Refusal::kOtherInstruction;
   if (!allows(plan.model_version)) return Refusal::kOtherModelVersion;
   return std::nullopt;

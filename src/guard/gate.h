@@ -47,6 +47,10 @@ class Gate {
     fallback_ = fallback.empty() ? model_version : fallback;
   }
 
+  // From now on only this driver's plans are admitted. The name must last as a pin does.
+  void set_driver(Driver driver) { driver_ = driver; }
+
+  // No pin binds a person.
   [[nodiscard]] bool allows(std::string_view model_version) const;
 
   // The frame's capture time, or why not. No frame is admitted twice, or after a newer one.
@@ -72,6 +76,7 @@ class Gate {
   BootId boot_;
   std::string_view model_version_;
   std::string_view fallback_ = model_version_;
+  Driver driver_;
   Epoch epoch_{};
   LinkId link_{};
   InstructionId instruction_{};

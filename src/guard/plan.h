@@ -9,6 +9,14 @@
 
 namespace leash::guard {
 
+// Whose plans these are. A model has neither part.
+struct Driver {
+  std::string_view person;
+  std::uint64_t takeover = 0;  // The id of the order that gave that person the robot.
+
+  friend bool operator==(const Driver&, const Driver&) = default;
+};
+
 // A view: the caller keeps the message alive.
 struct Plan {
   std::string_view robot;
@@ -21,6 +29,7 @@ struct Plan {
   Duration step{};  // Step i is the velocity wanted from capture + i * step.
   std::span<const std::int32_t> linear_um_s;
   std::span<const std::int32_t> angular_urad_s;
+  Driver driver;
 };
 
 // Whether a plan made under `earlier` may drive under `current`, which is chained to that many.

@@ -28,9 +28,10 @@ enum class Refusal : std::uint8_t {
   kOtherSpeed,  // The robot was not at the speed that the schedule was computed from.
   kLogFailed,
   kShuttingDown,
-  kSpeedLimit,  // The schedule was made under a higher one, or it is zero.
-  kHeld,        // As kLocalStop, for a hold in traffic,
-  kHalted,      // and for a fault of the base or of a source of stops.
+  kSpeedLimit,   // The schedule was made under a higher one, or it is zero.
+  kHeld,         // As kLocalStop, for a hold in traffic,
+  kHalted,       // and for a fault of the base or of a source of stops.
+  kOtherDriver,  // A person has the robot and it is not theirs, or it is a person's and none has.
 };
 
 inline constexpr auto kRefusalNames = std::to_array<std::string_view>({
@@ -55,9 +56,10 @@ inline constexpr auto kRefusalNames = std::to_array<std::string_view>({
     "speed_limit",
     "held",
     "halted",
+    "other_driver",
 });
 inline constexpr std::size_t kRefusalCount = kRefusalNames.size();
-static_assert(kRefusalCount == static_cast<std::size_t>(Refusal::kHalted) + 1);
+static_assert(kRefusalCount == static_cast<std::size_t>(Refusal::kOtherDriver) + 1);
 
 constexpr std::string_view name(Refusal refusal) {
   return kRefusalNames[static_cast<std::size_t>(refusal)];

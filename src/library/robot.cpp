@@ -240,6 +240,8 @@ void Robot::add_view(std::string camera, RobotClock::time_point captured, const 
 
 void Robot::mark(std::string note) { impl_->robot.mark(std::move(note)); }
 
+void Robot::ask_for_help(std::string why) { impl_->robot.ask_for_help(std::move(why)); }
+
 TaskId Robot::set_task(Task task) { return impl_->robot.set_task(inner(std::move(task))); }
 
 TaskId Robot::queue_task(Task task) { return impl_->robot.queue_task(inner(std::move(task))); }

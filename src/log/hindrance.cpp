@@ -54,6 +54,9 @@ constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
      "its frames are too large, with their goal image and state; the robot's console has the size"},
     {Hindrance::AWAITS_NODES,
      "it waits to hear its ROS nodes, as after a start, a pause or a change of address"},
+    {Hindrance::BLOCKED,
+     "its wheels have jammed three times in one place, so it has stopped pushing; drive it out, or "
+     "give it a task anew"},
 };
 static_assert(std::size(kWords) <= 8 * sizeof(Reasons));
 

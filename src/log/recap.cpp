@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "log/segment.h"
-
 namespace leash::log {
 
 static bool replaces(const Record& record, const Record& old) {
@@ -35,13 +33,12 @@ void RecapKeeper::add(Batch batch) {
     const bool can_never_start = old.has_schedule() && old.schedule().id() != running_schedule_ &&
                                  old.schedule().first_tick() < batch.ticks_run();
     return can_never_start || old.has_refusals() || old.has_done() || old.has_stop() ||
-           old.has_track() || old.has_marked() || old.has_lapse();
+           old.has_track() || old.has_marked() || old.has_lapse() || old.has_looked();
   });
 }
 
 Recap RecapKeeper::recap() const {
   Recap recap;
-  recap.set_format(kFormat);
   for (const auto& [number, record] : records_) {
     recap.add_numbers(number);
     *recap.add_records() = record;

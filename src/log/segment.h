@@ -14,7 +14,9 @@
 
 namespace leash::log {
 
-inline constexpr std::uint32_t kFormat = 3;
+inline constexpr std::uint32_t kFormat = 4;
+// Format 4 only adds persons. A segment that names none keeps this one, which older readers take.
+inline constexpr std::uint32_t kFormatWithNoPerson = 3;
 
 // Where its boot's next segment is.
 enum class Sequel : std::uint8_t {

@@ -33,6 +33,13 @@ std::vector<BootId> forebears_of_last(std::span<const Segment> segments) {
   return boots;
 }
 
+std::uint32_t format_for(const google::protobuf::RepeatedPtrField<Record>& records) {
+  const bool names_person = std::ranges::any_of(records, [](const Record& record) {
+    return !record.schedule().person().empty() || !record.instruction().person().empty();
+  });
+  return names_person ? kFormat : kFormatWithNoPerson;
+}
+
 }  // namespace
 
 Result<> Writer::append(Batch batch) {
@@ -46,7 +53,7 @@ Result<> Writer::append(Batch batch) {
   batch.set_first_record(records_);
 
   Result<> written;
-  if (!segment_ || should_seal_before(batch)) written = open_segment();
+  if (!segment_ || should_seal_before(batch)) written = open_segment(batch);
   if (written) written = write(batch);
   if (!written) {
     // The kernel may have dropped the failed pages, and a later sync would not say so.
@@ -76,7 +83,8 @@ Result<> Writer::append(Batch batch) {
 // A new segment costs two more syncs, so it waits for a batch that no plan is waiting for.
 bool Writer::should_seal_before(const Batch& batch) const {
   const int patience = std::ranges::any_of(batch.records(), &Record::has_schedule) ? 2 : 1;
-  return segment_bytes_ >= patience * kSegmentBytes ||
+  return format_for(batch.records()) > segment_format_ ||
+         segment_bytes_ >= patience * kSegmentBytes ||
          ticks_run_ - segment_opened_ >= patience * kSegmentTicks;
 }
 
@@ -146,7 +154,7 @@ void Writer::heed_mark(std::span<const Segment> segments) {
   of_boot_.set_previous_boot(mark->boot());
 }
 
-Result<> Writer::open_segment() {
+Result<> Writer::open_segment(const Batch& first) {
   segment_.reset();  // Closing trims it, and it must not change once the next one exists.
   // Otherwise a full disk would gain a file with each retry.
   if (!unproven_segment_.empty()) TRY(disk_.remove(unproven_segment_));
@@ -161,6 +169,8 @@ Result<> Writer::open_segment() {
   opening.set_first_record(records_);
   *opening.mutable_recap() = in_force_.recap();
   opening.mutable_recap()->MergeFrom(of_boot_);
+  segment_format_ = std::max(format_for(opening.recap().records()), format_for(first.records()));
+  opening.mutable_recap()->set_format(segment_format_);
   if (records_ > 0 && summary_.tick_zeros_us_size() <= kMostClocks) {
     *opening.mutable_recap()->mutable_previous_segment() = summary_;
   }

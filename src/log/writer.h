@@ -38,7 +38,7 @@ class Writer {
   Result<> find_place();
   void note_extent(std::span<const Segment> segments);
   void heed_mark(std::span<const Segment> segments);
-  Result<> open_segment();
+  Result<> open_segment(const Batch& first);
   Result<> write(const Batch& batch);
 
   io::Disk& disk_;
@@ -54,6 +54,7 @@ class Writer {
   std::uint64_t segment_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   Tick segment_opened_ = 0;
+  std::uint32_t segment_format_ = 0;
   Summary summary_;               // Of the last segment in which a batch became durable.
   std::string unproven_segment_;  // The newest, until a batch has become durable in it.
 };

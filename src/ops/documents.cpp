@@ -322,6 +322,8 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["name"] = as_text(robot.name());
   json["state"] = kRobotStates[state_of(robot)];
   json["cause"] = only_if(state_of(robot) == wire::WAITING, word_for(kCauses, robot.cause()));
+  const std::optional<bool> stuck = is_stuck(robot);
+  json["stuck"] = stuck ? Json(*stuck) : Json();
   json["trouble_kind"] = trouble ? Json(Trouble::kNames[trouble->kind]) : Json();
   json["trouble"] = trouble ? Json(trouble->words) : Json();
   json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));

@@ -115,6 +115,13 @@ void Messenger::drop(Line& line) {
   network_.close(std::exchange(line.link, {}));
 }
 
+void Messenger::for_each_link(
+    const std::string& site, const std::function<void(const std::string&, wire::Channel&)>& visit) {
+  for (Line& line : std::views::values(sites_.at(site).lines)) {
+    if (line.channel) visit(line.name, *line.channel);
+  }
+}
+
 bool Messenger::concerns(const std::string& site) const {
   return (errand_.site.empty() || errand_.site == site) && !errand_.skips.contains(site);
 }
@@ -146,6 +153,7 @@ void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram)
     return;
   }
   line->heard = now;
+  if (on_other && !message.has_order_report()) return on_other(now, *site, line->name, message);
   const std::uint64_t least = line->report ? line->report->number() : first_request_;
   if (done() || message.order_report().number() < least) return;
   on_report(now, *site, *line, *message.mutable_order_report());

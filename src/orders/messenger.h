@@ -82,6 +82,11 @@ class Messenger final : public wire::Node {
   [[nodiscard]] std::map<std::string_view, std::vector<std::string_view>> listings() const;
   // Lets the relays forget its links. The next errand dials again.
   void hang_up();
+  // A desk shares these links. It gets each message that is no OrderReport, with its site and
+  // relay.
+  std::function<void(Instant, const std::string&, const std::string&, wire::Envelope&)> on_other;
+  void for_each_link(const std::string& site,
+                     const std::function<void(const std::string& relay, wire::Channel&)>& visit);
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
   void on_link_down(Instant now, LinkId link) override;

@@ -103,6 +103,13 @@ bool overrides(const wire::Order& order, const wire::Order& other) {
          std::pair(order.rank(), id_of(order)) > std::pair(other.rank(), id_of(other));
 }
 
+bool takes_over(const wire::Order& order, const std::string& robot) {
+  const wire::Selection& robots = order.robots();
+  return order.kind() == wire::Order::HOLD && order.takeover_um_s() > 0 &&
+         robots.names_size() == 1 && robots.names(0) == robot && !has_area(order) &&
+         !robots.has_hundredths() && order.first_by().empty();
+}
+
 wire::Order joining_hold(const std::string& site, std::uint32_t series) {
   wire::Order order;
   order.mutable_id()->set_series(series);
@@ -122,6 +129,8 @@ std::string_view verb_of(const wire::Order& order) {
 }
 
 std::string describe_action(const wire::Order& order) {
+  if (order.robots().names_size() == 1 && takes_over(order, order.robots().names(0)))
+    return fmt::format("takeover at up to {:g} m/s", order.takeover_um_s() / 1e6);
   std::string words(verb_of(order));
   if (order.kind() == wire::Order::LIMIT)
     words += fmt::format(" {:g} m/s", order.limit_um_s() / 1e6);

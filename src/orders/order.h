@@ -40,6 +40,8 @@ inline bool has_area(const wire::Order& order) { return !order.robots().area().e
 inline bool holds(const wire::Order& order) {
   return order.kind() == wire::Order::HOLD || !wire::Order::Kind_IsValid(order.kind());
 }
+// It is a hold that lets its giver drive that robot. See docs/takeover.md.
+bool takes_over(const wire::Order& order, const std::string& robot);
 inline bool restrains(const wire::Order& order) {
   return holds(order) || order.kind() == wire::Order::LIMIT;
 }

@@ -11,7 +11,7 @@ find_package(pybind11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 Python3_add_library(leash_python MODULE WITH_SOABI ${sources}
   ../library/robot.cpp ../library/motors.cpp ../library/base_test.cpp)
-target_link_libraries(leash_python PRIVATE leash_bases leash_control_room pybind11::headers yuv)
+target_link_libraries(leash_python PRIVATE leash_bases leash_desk pybind11::headers yuv)
 target_link_options(leash_python PRIVATE "LINKER:--exclude-libs,ALL")
 set(package "${PROJECT_BINARY_DIR}/python/leash")
 set_target_properties(leash_python PROPERTIES

@@ -4,6 +4,7 @@
 
 #include "leash/base_test.h"
 #include "python/casters.h"
+#include "python/desk.h"
 #include "python/operator.h"
 #include "python/running_robot.h"
 
@@ -153,6 +154,7 @@ void bind_robot(py::module_& module) {
       .def("add_view", &RunningRobot::add_view, "camera"_a, "captured"_a, "jpeg"_a, py::kw_only(),
            "format"_a = py::none())
       .def("mark", forward(&Robot::mark), "note"_a = "")
+      .def("ask_for_help", forward(&Robot::ask_for_help), "why"_a)
       .def("odometry", &RunningRobot::odometry)
       .def("add_odometry", &RunningRobot::add_odometry, "measured"_a, "linear_m_s"_a,
            "angular_rad_s"_a)
@@ -205,6 +207,7 @@ PYBIND11_MODULE(leash, module) {
   bind_bases(module);
   bind_robot(module);
   bind_operator(module);
+  bind_desk(module);
   // Only a model's process has to have the packages that these need.
   module.def("__getattr__", [](const std::string& name) -> py::object {
     if (name == "deadline_base") {

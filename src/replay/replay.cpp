@@ -123,7 +123,7 @@ Result<wire::Plan> Replay::plan_for(const log::KeptFrame& frame) {
 }
 
 Result<> Replay::take(const log::KeptFrame& frame) {
-  if (frame.plan == nullptr) return {};
+  if (frame.plan == nullptr || !frame.plan->person().empty()) return {};
   if (!frame.image.has_request()) {
     ++too_old_;
     return {};

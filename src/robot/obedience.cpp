@@ -104,12 +104,28 @@ void Obedience::review(Instant now) {
   log(now, binding_);
 
   const wire::Order* model = nullptr;
+  taker_.clear();
   for (const wire::Order& order : binding_) {
+    if (orders::takes_over(order, pilot_.settings().robot)) taker_ = order.given().by();
     if (order.kind() != wire::Order::MODEL) continue;
     if (model == nullptr || orders::overrides(order, *model)) model = &order;
   }
   const auto pin = model ? std::optional(Pin{model->version(), model->fallback()}) : std::nullopt;
-  if (std::exchange(pin_, pin) != pin) on_pin_(now);
+  Driver driver;
+  if (const wire::Order* takeover = sole_takeover())
+    driver = {takeover->given().by(), static_cast<std::uint64_t>(id(*takeover))};
+  const bool changes_hands = driver != pilot_.driver();
+  if (changes_hands) pilot_.set_driver(now, std::move(driver));
+  if (std::exchange(pin_, pin) != pin || changes_hands) on_pin_(now);
+}
+
+// Each takeover is a hold to every other, so two people never need to agree on who was first.
+const wire::Order* Obedience::sole_takeover() const {
+  const auto takes_it = [&](const wire::Order& order) {
+    return orders::takes_over(order, pilot_.settings().robot);
+  };
+  if (std::ranges::count_if(binding_, takes_it) != 1) return nullptr;
+  return &*std::ranges::find_if(binding_, takes_it);
 }
 
 void Obedience::take(Instant now, const wire::Clearance& clearance) {
@@ -151,8 +167,14 @@ void Obedience::log(Instant now, const std::vector<wire::Order>& orders) {
 void Obedience::restrain(orders::Set& set) {
   strictest_ = {};
   std::vector<orders::Key> standing;
+  const wire::Order* takeover = sole_takeover();
   for (const wire::Order& order : binding_) {
-    if (const auto restraint = restraint_of(order)) {
+    if (auto restraint = restraint_of(order)) {
+      if (&order == takeover) {
+        restraint->key.effect = orders::Effect::kLimit;
+        restraint->terms.um_s = static_cast<std::int32_t>(
+            std::min<std::uint32_t>(order.takeover_um_s(), guard::kNoSpeedLimit));
+      }
       set.keep(standing.emplace_back(restraint->key), true, restraint->terms);
       strictest_.add(*restraint);
     }
@@ -189,6 +211,15 @@ void Obedience::fill(wire::OrderMark& mark) const {
       if (named.ids_size() == kMostIdsInMark) return named.set_more_areas(areas);
       named.add_ids(static_cast<std::uint64_t>(orders::id_of(order)));
     }
+  }
+}
+
+void Obedience::fill(wire::Sight& sight) const {
+  for (const wire::Order& order : binding_) {
+    if (!orders::takes_over(order, pilot_.settings().robot)) continue;
+    wire::Sight::Takeover& takeover = *sight.add_takeovers();
+    takeover.set_id(static_cast<std::uint64_t>(orders::id_of(order)));
+    takeover.set_by(order.given().by());
   }
 }
 

@@ -23,7 +23,7 @@ struct ObedienceOptions {
 
 class Obedience {
  public:
-  // `on_pin` is called when pin() has changed.
+  // `on_pin` is called when pin() or the Pilot's driver has changed.
   Obedience(ObedienceOptions options, Pilot& pilot, std::function<void(Instant)> on_pin);
 
   // Puts the saved orders into effect.
@@ -36,11 +36,14 @@ class Obedience {
   // Tells the relay of a change that its next heartbeat would be late with.
   void tell(wire::Channel& relay);
   void fill(wire::OrderMark& mark) const;
+  void fill(wire::Sight& sight) const;
 
   // It may enter an area with any tick.
   [[nodiscard]] bool drives_outside_an_area() const;
   // Some order for this robot has one.
   [[nodiscard]] bool knows_an_area() const;
+  // One of those who have taken the robot over. Empty if nobody has.
+  [[nodiscard]] const std::string& taker() const { return taker_; }
   // It takes the place of the robot's own.
   [[nodiscard]] const std::optional<Pin>& pin() const { return pin_; }
 
@@ -51,6 +54,7 @@ class Obedience {
   void log(Instant now, const std::vector<wire::Order>& orders);
   void restrain(orders::Set& set);
   [[nodiscard]] bool is_slowing() const;
+  [[nodiscard]] const wire::Order* sole_takeover() const;
 
   ObedienceOptions options_;
   Pilot& pilot_;
@@ -64,6 +68,7 @@ class Obedience {
   std::vector<orders::Id> clear_of_;
   orders::Strictest strictest_;
   std::optional<Pin> pin_;
+  std::string taker_;
   std::uint64_t fault_ = 0;
   orders::Id declined_{};  // The last clear that was for another place.
   guard::Report last_tick_;

@@ -54,6 +54,19 @@ void Reporter::set_note(std::string_view note) {
   telemetry_.set_note(note.data(), std::min(note.size(), kNoteBytes));
 }
 
+void Reporter::set_measured(std::optional<double> metres) {
+  if (!metres) return;
+  const auto mm = static_cast<std::uint64_t>(1e3 * *metres);
+  if (pilot_.tally().gets_nowhere) spun_mm_ = mm - telemetry_.measured_mm();
+  telemetry_.set_measured_mm(mm - spun_mm_);
+}
+
+void Reporter::set_plea(Instant now, const std::optional<wire::Plea>& plea) {
+  if (plea.has_value() != telemetry_.has_plea()) next_telemetry_ = now;
+  if (!plea) return telemetry_.clear_plea();
+  *telemetry_.mutable_plea() = *plea;
+}
+
 void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free) {
   telemetry_.set_log_bytes_written(bytes_written);
   telemetry_.set_log_bytes_free(bytes_free);

@@ -29,9 +29,8 @@ class Reporter {
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
-  void set_measured(std::optional<double> metres) {
-    if (metres) telemetry_.set_measured_mm(static_cast<std::uint64_t>(1e3 * *metres));
-  }
+  void set_measured(std::optional<double> metres);
+  void set_plea(Instant now, const std::optional<wire::Plea>& plea);
   // That of the first interface. True if it has roamed.
   bool set_radio(const wire::Radio& radio) {
     return std::exchange(radio_, radio).cell() != radio.cell();
@@ -70,6 +69,7 @@ class Reporter {
   wire::Radio radio_;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;
+  std::uint64_t spun_mm_ = 0;  // That odometry counted while the robot got nowhere.
   std::uint64_t told_changes_ = 0;
   std::size_t told_interface_ = 0;
   bool told_trouble_ = false;

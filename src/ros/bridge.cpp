@@ -226,6 +226,8 @@ void Bridge::subscribe_to_orders(Session& session) {
   session.best_effort.read(settings.release, kString, QosLevel::kBestEffort, take_release);
   session.reliable.read(settings.mark, kString, QosLevel::kReliable,
                         [this](const String& note, Origin) { robot_.mark(note.data); });
+  session.reliable.read(settings.help, kString, QosLevel::kReliable,
+                        [this](const String& why, Origin) { robot_.ask_for_help(why.data); });
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
   session.reliable.read(
       settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin origin) {

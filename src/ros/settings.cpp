@@ -95,6 +95,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.radio = names.read("radio_topic", "leash/radio");
   settings.battery = names.read("battery_topic", "battery_state");
   settings.mark = names.read("mark_topic", "leash/mark");
+  settings.help = names.read("help_topic", "leash/ask_for_help");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
   const bool apart =
@@ -219,6 +220,7 @@ std::string describe(const Settings& settings, const std::optional<bases::Keeper
       {"model pins from", settings.model},
       {"its radio cell from", settings.radio},
       {"marks from", settings.mark},
+      {"calls for help from", settings.help},
       {"speed limits from", settings.speed_limit},
       {"holds from", settings.hold},
       {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},

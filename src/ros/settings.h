@@ -37,6 +37,7 @@ struct Settings {
   std::string radio;
   std::string battery;
   std::string mark;
+  std::string help;
   std::string speed_limit;
   std::vector<std::string> stops;
   std::string release;

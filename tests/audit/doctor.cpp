@@ -52,7 +52,7 @@ void Doctor::save_to(const fs::path& folder, bool robots_side, bool pool_side) {
     };
     const records::RobotRecords& all = entry.second;
     if (robots_side) write(all.motors, all.renewals, all.trips, all.frames);
-    if (pool_side) write(all.work, all.answers, all.plans);
+    if (pool_side) write(all.work, all.answers, all.plans, all.commands, all.takeovers);
   }
   const auto write_own = [&](const auto& record) {
     if (record.node.starts_with("pickers") ? robots_side : pool_side) writer.write(record);

@@ -351,6 +351,29 @@ TEST_F(Verdict, OnlyAnOverrunOutlastsASignOff) {
   EXPECT_THAT(words_, HasSubstr("1 of 40 robots"));
 }
 
+TEST_F(Verdict, RobotsThatWaitForAPersonQueueByTheirWaits) {
+  const auto plead = [&](int number, wire::Plea::Why why, std::uint32_t waited_s) {
+    wire::Plea& plea = *robot(number).mutable_telemetry()->mutable_plea();
+    plea.set_why(why);
+    plea.set_waited_s(waited_s);
+    plea.set_note("door\nshut");
+  };
+  plead(0, wire::Plea::STUCK, 5);
+  plead(1, wire::Plea::BLOCKED, 50);
+  robot(1).set_motion(wire::HALTED);
+  robot(1).mutable_telemetry()->set_hindrance(log::Hindrance::BLOCKED);
+  plead(2, wire::Plea::ASKED, 20);
+  EXPECT_EQ(next_verdict(), "warning robots_stuck");
+  EXPECT_EQ(monitor_.findings().size(), 1);
+  std::vector<std::string> queue;
+  for (const Trouble& one : monitor_.fleet().troubles) queue.push_back(one.words);
+  EXPECT_THAT(queue, testing::ElementsAre(HasSubstr("blocked"), HasSubstr("asks for help: door"),
+                                          HasSubstr("stuck")));
+  EXPECT_THAT(queue[1], testing::Not(HasSubstr("\n")));
+  EXPECT_EQ(is_stuck(robot(0)), true);
+  EXPECT_EQ(is_stuck(robot(3)), std::nullopt);
+}
+
 TEST_F(Verdict, OneTroubleOfARobotHidesNoOther) {
   robot(0).set_model_version("v1");
   robot(0).set_on_fallback(true);

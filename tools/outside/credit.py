@@ -45,7 +45,8 @@ def check_log(robot: Robot) -> int:
                 robot.broke("P5: a lease does not follow from its answer", first, str(credit))
             _check_possible(robot, first, lease.capture_us, credit)
             check_way(robot, first, lease.capture_us, credit)
-            _check_pin(robot, first, lease.capture_us, credit)
+            if not credit.person:
+                _check_pin(robot, first, lease.capture_us, credit)
     return unconfirmed
 
 
@@ -138,15 +139,20 @@ def _check_credit(robot: Robot, boot: str, credit: Credit) -> None:
     answers = [answer for answer in records.answers.get((boot, credit.frame, credit.server), [])
                if answer.model_version == credit.model_version]
     server = scenario.servers.get(credit.server, {})
+    of_author = [
+        ("the person gave no such command",
+         (boot, credit.frame, credit.person) in records.commands),
+        ("both a person and a model", not credit.server and not credit.model_version),
+    ] if credit.person else [
+        ("the server gave no such answer", bool(answers)),
+        ("a bad answer was taken", not answers or not all(answer.bad for answer in answers)),
+        ("not the server's version", credit.model_version in (
+            server.get("model_version"), server.get("reloaded_version"))),
+        ("not the pinned version", _pins_allow(robot, credit, 0, scenario.end_us))]
     for rule, kept in (
             ("no such frame", (boot, credit.frame) in records.captures),
             ("the relay sent no such plan", credit.relay in scenario.relays
-             and (boot, credit.frame, credit.relay, credit.epoch) in records.plans),
-            ("the server gave no such answer", bool(answers)),
-            ("a bad answer was taken", not answers or not all(answer.bad for answer in answers)),
-            ("not the server's version", credit.model_version in (
-                server.get("model_version"), server.get("reloaded_version"))),
-            ("not the pinned version", _pins_allow(robot, credit, 0, scenario.end_us))):
+             and (boot, credit.frame, credit.relay, credit.epoch) in records.plans), *of_author):
         if not kept:
             robot.findings.add(f"P5: {rule}", f"{robot.name} boot {boot} {credit}")
 
@@ -252,6 +258,8 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
                                        first.run_us)
     if robot.limits.only_times_out or robot.limits.lag_us:
         limits = {math.inf, *limits}
+    if command := robot.records.commands.get((first.boot, credit.frame, credit.person)):
+        return follows(*command) or any(follows_slowly(*command, limit) for limit in limits)
     plans = [json.loads(answer.steps) for answer in robot.records.answers.get(
         (first.boot, credit.frame, credit.server), []) if not answer.bad]
     return any(follows(*fit) or any(follows_slowly(*fit, limit) for limit in limits)
@@ -283,7 +291,7 @@ def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit)
         robot.broke("P5: a plan started that no disk can have synced", first)
     if end - start < (robot.group["camera_ms"] + robot.group["sync_ms"]) * 1000:
         robot.broke("P5: a plan started sooner than camera and sync allow", first)
-    for node in (robot.name, credit.relay, credit.server):
+    for node in (robot.name, credit.relay, credit.person or credit.server):
         for span in robot.faults.throughout(node, (*ENDINGS, "pause", "cut"), start, end):
             if span.kind != "drain" and "from" not in span.fault:
                 robot.broke("P5: credited to a node that was away", first, f"{span.kind} of {node}")

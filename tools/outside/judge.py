@@ -19,6 +19,7 @@ from faults import Faults
 from figures import Tally, check_expected, check_report, fleet_figures, tally
 from findings import Findings
 from media import check_media
+from persons import check_drivers
 from robot import Robot
 from scenario import Scenario, micros
 from steering import check_steering
@@ -46,6 +47,7 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     check_envelope(robot)
     check_wheels(robot)
     check_steering(robot)
+    check_drivers(robot)
     if simulated:
         check_timing(robot)
     return robot.findings, tally(robot, check_beat(robot), check_log(robot))

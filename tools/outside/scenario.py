@@ -91,6 +91,9 @@ class Scenario:
             each["name"]: Limits(fleet | each["limits"], each["base"] == "timeout", each["base"])
             for each in self.robots.values()}
         self.faults: list[Table] = top.get("faults", [])
+        self.persons: dict[str, Table] = {}
+        self.persons = _nodes([dict(name="persons", count=len(self.targets(group["target"])))
+                               | group for group in top.get("persons", [])])
 
         # A comment such as "# expect: wait_max_s <= 18" holds one of the figures to a bound.
         self.expected: list[tuple[str, str, float]] = [
@@ -100,7 +103,8 @@ class Scenario:
     def targets(self, target: str) -> list[str]:
         group, _, part = target.partition(":")
         nodes = list(self.relays) if group == "relays" else [
-            name for name in (*self.robots, *self.servers, *self.relays, *self.cells, *self.places)
+            name for name in (*self.robots, *self.servers, *self.relays, *self.cells, *self.places,
+                              *self.persons)
             if name.partition(":")[0] == group]
         if part.startswith("steering"):
             return nodes

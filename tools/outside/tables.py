@@ -4,7 +4,7 @@ import csv
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +17,10 @@ COLUMNS = {
     "answers": "server,robot,boot,frame,model_version,bad,steps",
     "plans": "relay,robot,boot,epoch,frame",
     "wheels": "robot,t_us,run_us,v,w",
+    "commands": "person,robot,boot,frame,step_us,v,w",
+    "takeovers": "person,robot,run_us,event",
 }
+LATER_TABLES = ("wheels", "commands", "takeovers")  # Earlier releases lack them.
 NONE = -1  # An empty cell.
 
 csv.field_size_limit(1 << 26)  # An oversized answer is one cell.
@@ -54,6 +57,13 @@ class Credit(NamedTuple):
     server: str
     relay: str
     epoch: int
+    person: str = ""
+
+
+class Takeover(NamedTuple):
+    person: str
+    run_us: int
+    event: str
 
 
 class Logged(NamedTuple):
@@ -80,14 +90,18 @@ class Records:
     answers: dict[tuple[str, int, str], list[Answer]]
     plans: set[tuple[str, int, str, int]]
     witnessed: list[Motor]  # `motors` and the commands between ticks.
+    # Each is one step, and its length.
+    commands: dict[tuple[str, int, str], tuple[list[list[float]], int]] = field(
+        default_factory=dict)
+    takeovers: list[Takeover] = field(default_factory=list)
 
 
 class Tables:
     def __init__(self, folder: Path, findings: Findings) -> None:
         self.lines: dict[str, dict[str, list[str]]] = {}
         for name, columns in COLUMNS.items():
-            path = folder / f"{name}.csv"  # A release up to 0.4.0 exports no wheels.
-            lines = _lines(path) if name != "wheels" or path.exists() else iter([columns])
+            path = folder / f"{name}.csv"
+            lines = _lines(path) if name not in LATER_TABLES or path.exists() else iter([columns])
             header = next(lines, "").rstrip("\r\n")
             if not (header + ",").startswith(columns + ","):
                 findings.add("form: header", f"{name}.csv has {header}")
@@ -117,10 +131,11 @@ class Tables:
         credits: dict[tuple[str, ...], Credit] = {}
         for row in rows("log"):
             _, boot, tick, v, w, source, frame, version, server, relay, epoch, sure = row[:12]
-            cells = (frame, version, server, relay, epoch)
+            cells = (frame, version, server, relay, epoch, *row[12:13])
             credit = credits.get(cells)
             if credit is None and frame:
-                credit = Credit(int(frame), _text(version), _text(server), relay, int(epoch))
+                credit = Credit(int(frame), _text(version), _text(server), relay, int(epoch),
+                                *row[12:13])
                 credits[cells] = credit
             if sure not in ("0", "1") or not (
                     source == "stop" or (source in ("plan", "brake") and credit)):
@@ -138,6 +153,10 @@ class Tables:
                 Answer(_text(version), bad == "1", steps))
         for relay, _, boot, epoch, frame, *_ in rows("plans"):
             records.plans.add((boot, int(frame), relay, int(epoch)))
+        for person, _, boot, frame, step_us, v, w, *_ in rows("commands"):
+            records.commands[boot, int(frame), person] = [[float(v), float(w)]], int(step_us)
+        for person, _, run_us, event, *_ in rows("takeovers"):
+            records.takeovers.append(Takeover(person, int(run_us), event))
         return records
 
 

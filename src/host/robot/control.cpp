@@ -50,6 +50,7 @@ void Control::enter(const Event& event) {
     }
     robot_->pilot().on_report(board_.now(), report);
     whereabouts_.on_tick(robot_->pilot().settings().grid.start_of(report.tick + 1), report);
+    plight_.on_report(report, robot_->pilot());
     recorder_.watch(board_.now(), robot_->pilot());
     if (obedience_) {
       obedience_->on_report(report, report.local_stop && options_.stop_reason &&
@@ -68,12 +69,16 @@ void Control::enter(const Event& event) {
   robot_->set_fix(fix);
   if (options_.on_unseen) options_.on_unseen(whereabouts_.unseen_m());
   if (obedience_) obedience_->on_fix(board_.now(), fix);
+  plight_.on_fix(fix);
+  robot_->set_plea(board_.now(), plight_.review(board_.now(), obedience_ ? obedience_->taker() : "",
+                                                robot_->onlookers().taker_heard()));
   event(board_.now(), *robot_);
   if (options_.save_freeze) save_freeze();
   if (options_.tracker != nullptr)
     options_.tracker->hand_over(board_.now(), robot_->pilot(), shutting_down_);
   pass_on_answer(board_.now());
   robot_->tell_of_orders();
+  show_still(board_.now());
   if (syncing_done_ && (done() || !robot_->pilot().is_syncing_done())) {
     tasks_.settle_models_ends(!robot_->pilot().is_syncing_done());
     set_syncing_done(false);
@@ -105,6 +110,12 @@ void Control::add_image(std::string_view camera, Instant captured, std::string_v
                         std::span<const float> state, jpeg::SharedRaw raw) {
   const Instant now = board_.now();
   if (captured > now) return check_age(now - captured);
+  if (camera.empty() && captured > still_.captured && jpeg.size() <= wire::kMaxImageBytes &&
+      (options_.keeps_last_picture || (robot_ && robot_->onlookers().any(now)))) {
+    still_.captured = captured;
+    still_.jpeg = jpeg;
+    still_.raw = raw;
+  }
   auto frame = cameras_.add(now, camera, captured, jpeg, state, std::move(raw));
   if (!frame) return;
   if (!frame->raws.empty()) encode_if_wanted(now, *frame);
@@ -147,6 +158,12 @@ void Control::take_frame(const Cameras::Frame& frame) {
     recorder_.on_frame(board_.now(), board_.wall_clock(), robot, whole, frame.raws, *sent);
   });
   if (is_history) past_images_.add(frame.main_captured, frame.image);
+}
+
+void Control::show_still(Instant now) {
+  if (!robot_->wants_still(now, still_.captured)) return;
+  if (still_.raw) still_.jpeg = encoder_.encode(*std::exchange(still_.raw, {}));
+  robot_->send_still(now, still_.captured, still_.jpeg);
 }
 
 void Control::set_position(Instant measured, const std::optional<orders::Position>& position) {
@@ -216,13 +233,18 @@ void Control::tell_pilot(Instant now) {
   const Task parked;
   const Task& task = head.task ? *head.task : parked;
   if (const auto told = std::exchange(told_head_, {task.id, head.cuts}); told != told_head_) {
-    if (tasks_.status(told.first).state == TaskState::kDone) pilot.note_task_done();
+    if (tasks_.status(told.first).state == TaskState::kDone) {
+      pilot.note_task_done();
+      plight_.on_task_done();
+    }
     pilot.name_next_instruction(task.name);
     if (told.second == head.cuts) {
       pilot.chain_instruction(now, task.instruction, task.goal_image);
     } else {
       pilot.set_instruction(now, task.instruction, task.goal_image);
     }
+  }
+  if (!recent_tasks_.contains(pilot.instruction())) {
     if (pilot.chained() == 0) recent_tasks_.clear();
     if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
     recent_tasks_[pilot.instruction()] = {task.id, task.name};
@@ -308,6 +330,7 @@ void Control::start() {
         obedience_.emplace(std::move(options_.orders), robot_->pilot(), [this](Instant at) {
           if (options_.add_pin) pins_ = options_.add_pin();
           tell_pin(at);
+          tell_pilot(at);
         }));
     obedience_->begin(now);
   }
@@ -361,6 +384,7 @@ bool Control::order(const guard::Order& order) {
 
 bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done) {
   recorder_.on_admitted(plan.frame().number());
+  if (!plan.person().empty()) return true;
   const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
   if (done) set_syncing_done(true);

@@ -21,6 +21,7 @@
 #include "host/robot/tasks.h"
 #include "host/robot/tracker.h"
 #include "io/warnings.h"
+#include "robot/plight.h"
 #include "robot/robot.h"
 #include "wire/network.h"
 
@@ -46,6 +47,9 @@ struct RobotOptions {
   std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
   PixelOptions pixels;
+  // A look then shows the last picture of a camera that has gone silent. That costs a copy of each,
+  // so only a deployed robot turns it on, and not a simulated fleet (journal/takeover.md).
+  bool keeps_last_picture = false;
   Tracker* tracker = nullptr;  // If there is one, its points are logged.
   robot::Declared declared;
   robot::ObedienceOptions orders;       // With no `restrain`, the robot takes no part in orders.
@@ -57,10 +61,11 @@ struct RobotOptions {
   std::function<std::string()> inherited;                  // As in Restraints.
   std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.
   std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
-  std::function<void(double)> on_unseen;       // Whereabouts::unseen_m(), at each event.
-  std::function<void(log::Image)> keep_image;  // Of each admitted plan.
-  Recorder::Film film;                         // Each frame.
-  Recorder::OnHalt on_halt;                    // That is worth a clip.
+  std::function<void(double)> on_unseen;         // Whereabouts::unseen_m(), at each event.
+  std::function<void(log::Image)> keep_image;    // Of each admitted plan.
+  Recorder::Film film;                           // Each frame.
+  Recorder::OnHalt on_halt;                      // That is worth a clip.
+  std::function<void(std::string)> on_incident;  // As in Plight.
   std::function<void(const std::optional<robot::Freeze>&)> save_freeze;
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   std::function<std::optional<double>()> measured_m;  // As in CheckedBase.
@@ -97,6 +102,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   // Where the robot was on the map at that time. Absent: it was lost.
   void set_position(Instant measured, const std::optional<orders::Position>& position);
   void note_mark(std::string note);
+  void ask_for_help(std::string why) { plight_.ask(std::move(why)); }
   // Any thread may change these, and the control thread then calls follow_tasks().
   [[nodiscard]] Tasks& tasks() { return tasks_; }
   void follow_tasks();
@@ -125,6 +131,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
                  std::span<const float> state, jpeg::SharedRaw raw);
   void encode_if_wanted(Instant now, Cameras::Frame& frame);
   void take_frame(const Cameras::Frame& frame);
+  void show_still(Instant now);
   void save_freeze();
   void tell_pilot(Instant now);
   void tell_pin(Instant now);
@@ -153,6 +160,11 @@ class Control final : public wire::Node, private robot::PilotPorts {
   wire::Radio radio_;
   PastImages past_images_;
   Cameras cameras_;
+  struct Still {
+    Instant captured = Instant::min();
+    std::string jpeg;
+    jpeg::SharedRaw raw;
+  } still_;  // The main camera's newest.
   FrameEncoder encoder_{options_.pixels};
   Recorder recorder_{options_.keep_image, options_.film, options_.on_halt};
   std::optional<
@@ -168,6 +180,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::optional<Answer> answer_;  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
   robot::Whereabouts whereabouts_{options_.freeze};
+  robot::Plight plight_{options_.on_incident};
   std::optional<robot::Robot> robot_;
   std::optional<robot::Obedience> obedience_;
 };

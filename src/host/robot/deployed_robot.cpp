@@ -135,6 +135,10 @@ void DeployedRobot::mark(std::string note) {
   });
 }
 
+void DeployedRobot::ask_for_help(std::string why) {
+  new_plea_.post([this, why = std::move(why)] { host_.control()->ask_for_help(why); });
+}
+
 void DeployedRobot::post_image(std::size_t bytes, std::function<void()> take) {
   const std::lock_guard lock(images_mutex_);
   const bool is_awaited = !images_.empty();
@@ -292,7 +296,9 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
                             fmt::format("halted: {}", log::describe(why))});
     };
   }
+  options.on_incident = [this](std::string words) { mark(std::move(words)); };
   options.tracker = &tracker_;
+  options.keeps_last_picture = true;
   options.on_syncing_done = [this](bool syncing) {
     done_synced_ = {};
     if (syncing) outlet_.insist([synced = done_synced_.get_future().share()] { synced.wait(); });

@@ -60,6 +60,7 @@ class DeployedRobot {
   void add_pose(Instant measured, std::span<const float> state);
   // Logs the note, and keeps a clip.
   void mark(std::string note);
+  void ask_for_help(std::string why);
   [[nodiscard]] BootId boot() const { return host_.boot(); }
   // As in Tasks, which they have changed when they return. The first four give the task its id.
   TaskId set_task(Task task) { return add(std::move(task), &Tasks::replace); }
@@ -145,6 +146,7 @@ class DeployedRobot {
   std::mutex marks_mutex_;
   io::TokenBucket marks_;
   io::Newest dropped_mark_{loop_};
+  io::Newest new_plea_{loop_};
   io::Newest new_tasks_{loop_};
   io::Newest new_pin_{loop_};
   io::Newest new_radio_{loop_};

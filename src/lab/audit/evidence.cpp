@@ -26,6 +26,7 @@ Evidence::Evidence(const Run& of_run, lab::NodeIndex index, const records::Robot
   for (const auto& answer : records.answers) {
     trails_[{answer.boot, answer.frame}].answers.push_back(&answer);
   }
+  for (const auto& one : records.commands) trails_[{one.boot, one.frame}].commands.push_back(&one);
   for (const auto& plan : records.plans) trails_[{plan.boot, plan.frame}].plans.push_back(&plan);
   for (const records::Frame& frame : records.frames) {
     const auto found = trails_.find({frame.boot, frame.frame});

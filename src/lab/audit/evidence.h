@@ -26,6 +26,7 @@ struct FrameTrail {
   const records::Frame* frame = nullptr;
   std::vector<Job> jobs;
   std::vector<const records::Answer*> answers;
+  std::vector<const records::Command*> commands;
   std::vector<const records::Plan*> plans;
 };
 
@@ -63,6 +64,10 @@ void check_ticks(const Evidence& evidence, Verdict& verdict);
 
 // A command between ticks changes no speed, and holds it only for a fresh, newer and logged plan.
 void check_renewals(const Evidence& evidence, Verdict& verdict);
+
+// From a takeover's confirmation, nobody else drives until the robot is taken away or handed back.
+// It counts with P2.
+void check_drivers(const Evidence& evidence, Verdict& verdict);
 
 // P5: the log and the motors agree, and each command follows from the answer that the log credits.
 void check_credit(const Evidence& evidence, Verdict& verdict);

@@ -18,8 +18,19 @@ namespace {
 
 using records::Source;
 
-enum Table : std::uint8_t { kMotors, kLog, kFrames, kAnswers, kPlans, kFaults, kTimer, kWheels };
-constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kTables = {{
+enum Table : std::uint8_t {
+  kMotors,
+  kLog,
+  kFrames,
+  kAnswers,
+  kPlans,
+  kFaults,
+  kTimer,
+  kWheels,
+  kCommands,
+  kTakeovers
+};
+constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kTables = {{
     {"motors.csv", "robot,boot,tick,t_us,run_us,v,w,source,frame,trip,to_goal_m\n"},
     {"log.csv", "robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n"},
     {"frames.csv", "robot,boot,frame,t_us\n"},
@@ -28,6 +39,8 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kTables =
     {"faults.csv", "run_us,fault,kind,node,undone\n"},
     {"timer.csv", "host,run_us,late_us\n"},
     {"wheels.csv", "robot,t_us,run_us,v,w\n"},
+    {"commands.csv", "person,robot,boot,frame,step_us,v,w\n"},
+    {"takeovers.csv", "person,robot,run_us,event\n"},
 }};
 using Rows = std::array<std::string, kTables.size()>;
 
@@ -92,13 +105,23 @@ void add_witnessed(const lab::Scenario& scenario, lab::NodeIndex node,
             fmt::underlying(answer.frame), csv_text(answer.model_version), answer.bad ? 1 : 0,
             csv_text(steps_of(answer)));
   }
+  for (const records::Command& one : records.commands) {
+    add_row(rows[kCommands], csv_text(one.person), robot, hex(one.boot), fmt::underlying(one.frame),
+            one.step.count(), csv_micro(one.velocity.linear_um_s),
+            csv_micro(one.velocity.angular_urad_s));
+  }
+  for (const records::Takeover& one : records.takeovers) {
+    constexpr std::array kEvents{"takes", "takes_from_others", "confirmed", "hands_back"};
+    add_row(rows[kTakeovers], csv_text(one.person), robot, one.at.count(),
+            kEvents[static_cast<std::size_t>(one.event) % kEvents.size()]);
+  }
   for (const records::Plan& plan : records.plans) {
     add_row(rows[kPlans], csv_text(plan.relay), robot, hex(plan.boot), fmt::underlying(plan.epoch),
             fmt::underlying(plan.frame));
   }
 }
 
-void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
+void add_logged(const std::string& robot, const RobotLog& log, bool has_persons, Rows& rows) {
   const auto cells_of = [](const Credit* credit) -> std::string {
     if (!credit) return ",,,,";
     return fmt::format("{},{},{},{},{}", fmt::underlying(credit->frame),
@@ -111,6 +134,9 @@ void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
       add_row(rows[kLog], robot, id, row.tick, csv_micro(row.command.linear_um_s),
               csv_micro(row.command.angular_urad_s), name_of(row.source), cells_of(row.credit),
               row.confirmed ? 1 : 0);
+      if (!has_persons) continue;
+      rows[kLog].back() = ',';
+      add_row(rows[kLog], row.credit ? csv_text(row.credit->person) : "");
     }
   }
 }
@@ -118,6 +144,7 @@ void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
 Rows headers_and_host_rows(const Run& run) {
   Rows rows;
   for (std::size_t table = 0; table < rows.size(); ++table) rows[table] = kTables[table].second;
+  if (!run.scenario().persons.empty()) rows[kLog].insert(rows[kLog].size() - 1, ",person");
   for (std::size_t host = 0; const records::HostRecords& records : run.reader().hosts()) {
     for (const records::Fault& fault : records.faults) {
       add_row(rows[kFaults], fault.at.count(), fault.index, csv_text(fault.kind),
@@ -157,7 +184,8 @@ Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
       const std::string& robot = run.scenario().nodes[first + i].name;
       add_witnessed(run.scenario(), static_cast<lab::NodeIndex>(first + i),
                     TRY(run.reader().read(robot)), batch[i]);
-      add_logged(csv_text(robot), TRY(read_log(run.log_folders(robot))), batch[i]);
+      add_logged(csv_text(robot), TRY(read_log(run.log_folders(robot))),
+                 !run.scenario().persons.empty(), batch[i]);
       return {};
     };
     TRY(in_parallel(batch.size(), add_robot));

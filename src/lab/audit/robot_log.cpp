@@ -65,7 +65,8 @@ class Collector final : public log::RowVisitor {
                        schedule.relay(),
                        Slowing(schedule),
                        Duration(schedule.blend_us()),
-                       schedule.slowed()};
+                       schedule.slowed(),
+                       schedule.person()};
     }
     return found->second;
   }

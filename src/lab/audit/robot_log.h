@@ -29,6 +29,7 @@ struct Credit {
   Slowing slowing;
   Duration blend{};  // How far its lease reaches into the first tick of its tail.
   float slowed = 0;  // By the relay, as in log::Schedule.
+  std::string person;
 };
 
 struct LoggedRow {

@@ -44,7 +44,7 @@ inline std::uint32_t checksum(const BlockHeader& header) {
 
 // A record's place in this list is its tag on disk.
 using Kinds = std::tuple<Motor, Trip, Frame, Work, Answer, Plan, Life, Fault, HoldUp, Usage,
-                         CellUse, LineUse, Punctuality, Order>;
+                         CellUse, LineUse, Punctuality, Order, Command, Takeover>;
 
 template <typename Given, typename Record>
 concept Is = std::is_same_v<std::remove_const_t<Given>, Record>;
@@ -70,6 +70,11 @@ auto other_fields(Is<Answer> auto& r) {
   return std::tie(r.at, r.server, r.frame, r.steps, r.boot, r.model_version, r.bad, r.step);
 }
 auto other_fields(Is<Plan> auto& r) { return std::tie(r.at, r.relay, r.boot, r.epoch, r.frame); }
+auto other_fields(Is<Command> auto& r) {
+  return std::tie(r.at, r.person, r.boot, r.frame, r.step, r.velocity.linear_um_s,
+                  r.velocity.angular_urad_s);
+}
+auto other_fields(Is<Takeover> auto& r) { return std::tie(r.at, r.person, r.event); }
 auto other_fields(Is<Life> auto& r) { return std::tie(r.at, r.node, r.event, r.in_crowd); }
 auto other_fields(Is<Fault> auto& r) { return std::tie(r.at, r.index, r.kind, r.node, r.undone); }
 auto other_fields(Is<Order> auto& r) { return std::tie(r.at, r.giver, r.event, r.id, r.relay); }

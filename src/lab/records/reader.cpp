@@ -68,7 +68,8 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
 
 Result<RobotRecords> Reader::read(std::string_view robot) const {
   RobotRecords all;
-  TRY(decode(robot, all.motors, all.trips, all.frames, all.work, all.answers, all.plans));
+  TRY(decode(robot, all.motors, all.trips, all.frames, all.work, all.answers, all.plans,
+             all.commands, all.takeovers));
   std::ranges::copy_if(all.motors, std::back_inserter(all.renewals), &Motor::between_ticks);
   std::erase_if(all.motors, [](const Motor& row) { return row.between_ticks; });
   return all;

@@ -79,6 +79,25 @@ struct Answer {
   std::vector<float> steps;  // v in m/s, then w in rad/s, for each step.
 };
 
+// From a person's desk, before the command leaves.
+struct Command {
+  Duration at{};
+  std::string person;
+  BootId boot{};
+  FrameNumber frame{};
+  Duration step{};
+  Velocity velocity;
+};
+
+// From a person's desk: what the person asked for, or was told.
+struct Takeover {
+  enum class Event : std::uint8_t { kTakes, kTakesFromOthers, kConfirmed, kHandsBack };
+
+  Duration at{};
+  std::string person;
+  Event event = Event::kTakes;
+};
+
 // From a relay, before the plan leaves.
 struct Plan {
   Duration at{};
@@ -182,6 +201,8 @@ struct RobotRecords {
   std::vector<Work> work;
   std::vector<Answer> answers;
   std::vector<Plan> plans;
+  std::vector<Command> commands;
+  std::vector<Takeover> takeovers;
 
   // Of `motors` and `renewals`, in the order in which they came.
   void for_each_command(const auto& visit) const {

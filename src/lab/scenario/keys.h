@@ -39,6 +39,7 @@ void read_radios(config::Table root, Scenario& scenario);
 void read_groups(config::Table root, Scenario& scenario);
 void find_customers(config::Table root, Scenario& scenario);
 void read_orders(config::Table root, Runner runner, Scenario& scenario);
+void read_persons(config::Table root, Runner runner, Scenario& scenario);
 void read_faults(config::Table root, Runner runner, Scenario& scenario);
 // Gives each place with no `planned_slots` those that an operator would, by its number of robots.
 void plan_sites(Scenario& scenario);

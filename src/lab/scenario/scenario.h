@@ -23,6 +23,7 @@
 #include "lab/scenario/base.h"
 #include "lab/scenario/fault.h"
 #include "lab/scenario/order.h"
+#include "lab/scenario/person.h"
 #include "lab/scenario/place.h"
 #include "lab/scenario/radio.h"
 #include "lab/scenario/skewed_clock.h"
@@ -166,7 +167,7 @@ struct RelayGroup {
 struct Node {
   std::string name;  // Such as "pickers:7".
   wire::Role role = wire::Role::kRobot;
-  std::size_t group = 0;  // An index into Scenario::robots or Scenario::servers.
+  std::size_t group = 0;  // An index into Scenario::robots, servers or persons.
   Duration start_at{};
   std::uint64_t seed = 0;  // From the scenario's seed and the name alone.
   SkewedClock clock;
@@ -189,9 +190,11 @@ struct Scenario {
   std::vector<Fault> faults;
   std::vector<Ambush> ambushes;
   std::vector<Order> orders;
+  std::vector<PersonGroup> persons;
 
   std::map<std::string, NodeRange, std::less<>> groups;  // Of every kind, by name.
-  // Robots first, so a robot's NodeIndex also counts robots. Then relays, servers and operators.
+  // Robots first, so a robot's NodeIndex also counts robots. Then relays, servers, operators and
+  // persons.
   std::vector<Node> nodes;
   // Each making and undoing before end(), in order of time. A fault that ends at the instant at
   // which another begins is undone first.
@@ -201,6 +204,9 @@ struct Scenario {
   [[nodiscard]] bool measures(Duration time) const { return warmup <= time && time < end(); }
   [[nodiscard]] NodeIndex robot_count() const { return relays.nodes.first; }
   [[nodiscard]] std::int64_t slot_count() const;
+  [[nodiscard]] bool is_person(NodeIndex node) const {
+    return !persons.empty() && node >= persons.front().nodes.first;
+  }
   [[nodiscard]] bool has_media() const { return !radios.empty() || !places.empty(); }
   // Then `leash run` gives the adapters as much to decode as real cameras would.
   [[nodiscard]] bool names_adapter() const {

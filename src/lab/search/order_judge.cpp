@@ -289,6 +289,8 @@ class OrderJudge {
              (answer.model_version == told.order->model_version ||
               answer.model_version == told.order->fallback_version);
     };
+    // No order for a model binds a person. The audit checks that the command was that person's.
+    if (Case::find(one.records.commands, row) && !Case::find(one.records.answers, row)) return;
     expect(std::ranges::any_of(one.records.answers, is_allowed), one, row.at, "model ignored");
   }
 

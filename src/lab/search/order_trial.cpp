@@ -11,9 +11,11 @@ constexpr double kOrdersStormEndsS = 22;
 
 class OrderDraw : private Dice {
  public:
-  explicit OrderDraw(std::uint64_t seed) : Dice("orders", seed) {
+  OrderDraw(std::uint64_t seed, bool with_persons)
+      : Dice(with_persons ? "persons" : "orders", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = 32\n", seed);
     draw_fleet();
+    for (int count = with_persons ? scattered(1, 4) : 0; count > 0; --count) draw_persons();
     for (int count = scattered(1, 5); count > 0; --count) draw_order();
     for (int count = scattered(1, 10); count > 0; --count) draw_fault();
   }
@@ -51,6 +53,7 @@ class OrderDraw : private Dice {
   }
 
   std::string any_nodes() {
+    if (!persons_.empty() && chance(0.35)) return persons_[below(persons_.size())];
     if (chance(0.6)) return part_of("relays", relays_);
     return chance(0.6) ? part_of("pickers", robots_) : one_of({"pool", "spare"});
   }
@@ -67,6 +70,20 @@ class OrderDraw : private Dice {
     if (ends) table.set("for_s", lasts_s);
     moments_s_.insert(moments_s_.end(), {at_s, at_s + lasts_s});
     trial_.faults.push_back(table.text());
+  }
+
+  // They are part of the fleet, since faults name them.
+  void draw_persons() {
+    Table table("[[persons]]");
+    table.set("name", persons_.emplace_back(fmt::format("persons-{}", persons_.size())));
+    table.set("target", part_of("pickers", robots_));
+    table.set("from_others", chance(0.5));
+    table.set("v", one_of({-0.9, -0.2, 0.3}));
+    table.set("w", one_of({0.0, 0.5}));
+    table.set("delay_ms", one_of({0, 0, 20, 120, 240}));
+    add(table, true);
+    trial_.fleet += trial_.faults.back();
+    trial_.faults.pop_back();
   }
 
   void draw_order() {
@@ -101,11 +118,14 @@ class OrderDraw : private Dice {
   int robots_ = scattered(2, 8);
   int relays_ = one_of({1, 2, 2, 3, 3, 4});
   std::vector<double> moments_s_{5};
+  std::vector<std::string> persons_;
   Trial trial_;
 };
 
 }  // namespace
 
-Trial draw_order_trial(std::uint64_t seed) { return OrderDraw(seed).trial(); }
+Trial draw_order_trial(std::uint64_t seed, bool with_persons) {
+  return OrderDraw(seed, with_persons).trial();
+}
 
 }  // namespace leash::search

@@ -52,11 +52,16 @@ Duration last_fault_ends(const lab::Scenario& scenario, const records::HostRecor
   for (const lab::Order& order : scenario.orders) {
     last = std::max(last, scenario.nodes[order.giver].start_at + order.lasts.value_or(0s));
   }
+  // A desk that has restarted must find its robot, take it again, and hand it back.
+  constexpr Duration kTimeToHandBack = 8s;
+  for (const lab::PersonGroup& group : scenario.persons) {
+    last = std::max(last, scenario.nodes[group.nodes.first].start_at + group.lasts.value_or(0s));
+  }
   // A node that was drained starts again only once it has exited.
   for (const records::Life& life : host.lives) {
     if (life.event == records::Life::Event::kStarted) last = std::max(last, life.at);
   }
-  return last;
+  return scenario.persons.empty() ? last : last + kTimeToHandBack;
 }
 
 // How many robots the pool can keep going at once, if each needs a new plan whenever the least that

@@ -40,7 +40,7 @@ inline relay::Options relay_options(const Scenario& scenario, NodeIndex node,
           .max_wait = scenario.relays.max_wait,
           .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
           .ride = scenario.relays.ride,
-          .orders = {.lists_operator = !scenario.orders.empty()}};
+          .orders = {.lists_operator = !scenario.orders.empty() || !scenario.persons.empty()}};
 }
 
 inline server::Options server_options(const Scenario& scenario, NodeIndex node,

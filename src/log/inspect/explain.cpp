@@ -51,6 +51,7 @@ bool is_on_a_plan(const Moment& moment) {
 // A plan drives on, or brakes, after the next instruction has come.
 std::string explain_instruction(const Moment& moment) {
   const auto words = [](const Instruction& one) {
+    if (!one.person().empty()) return describe_takeover(one);
     return one.id() == 0 ? "none: parked" : in_quotes(one.text()) + describe_task(one);
   };
   if (!moment.instruction) return "";
@@ -72,7 +73,8 @@ std::string explain_plan(const Moment& moment, const Schedule& plan) {
                                           moment.boot.has_linear()
                                               ? fmt::format(", captured {:.3f} s before", age_s)
                                               : "")) +
-         line(last + "model", describe_model(plan) + describe(plan.named())) +
+         line(last + std::string(kind_of_driver(plan)),
+              describe_driver(plan) + describe(plan.named())) +
          line(last + "relay", fmt::format("{}, epoch {}", printable(plan.relay()), plan.epoch()));
 }
 

@@ -20,7 +20,8 @@ constexpr std::string_view kCommandSchema = R"({"type":"object","properties":{
   "source":{"type":"string"},"frame":{"type":"integer"}}})";
 constexpr std::string_view kPlanSchema = R"({"type":"object","properties":{
   "boot":{"type":"string"},"frame":{"type":"integer"},"age_ms":{"type":"number"},
-  "model_version":{"type":"string"},"server":{"type":"string"},"relay":{"type":"string"},
+  "model_version":{"type":"string"},"server":{"type":"string"},"person":{"type":"string"},
+  "relay":{"type":"string"},
   "epoch":{"type":"integer"},"slowed":{"type":"number"},
   "step_ms":{"type":"number"},"values":{"type":"object"},
   "steps":{"type":"array","items":{"type":"object","properties":{

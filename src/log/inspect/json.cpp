@@ -27,11 +27,12 @@ std::string json_fields_of(const Schedule& plan) {
     values += json_text(named.name()) + ':' + nlohmann::json(named.value()).dump();
   }
   return fmt::format(
-      R"("model_version":{},"server":{},"relay":{},"epoch":{},"slowed":{},"step_ms":{},)"
-      R"("steps":[{}],"values":{{{}}})",
-      json_text(plan.model_version()), json_text(plan.server()), json_text(plan.relay()),
-      plan.epoch(), std::isfinite(plan.slowed()) ? std::max(1.0F, plan.slowed()) : 1,
-      plan.step_us() / 1e3, steps, values);
+      R"("model_version":{},"server":{},"person":{},"relay":{},"epoch":{},"slowed":{},)"
+      R"("step_ms":{},"steps":[{}],"values":{{{}}})",
+      json_text(plan.model_version()), json_text(plan.server()), json_text(plan.person()),
+      json_text(plan.relay()), plan.epoch(),
+      std::isfinite(plan.slowed()) ? std::max(1.0F, plan.slowed()) : 1, plan.step_us() / 1e3, steps,
+      values);
 }
 
 std::string json_of(const Schedule& plan, const Boot& boot) {

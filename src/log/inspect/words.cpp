@@ -31,11 +31,12 @@ std::string describe_boot(const Boot& boot) {
 
 std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
   return fmt::format(
-      "plan {} is ready for {} ticks from {}: frame {} ({} ms old), model {}, relay {}, "
+      "plan {} is ready for {} ticks from {}: frame {} ({} ms old), {} {}, relay {}, "
       "epoch {}{}{}",
       schedule.id(), schedule.leased_ticks(), schedule.first_tick(), schedule.frame(),
-      frame_age(schedule, schedule.first_tick(), boot) / 1ms, describe_model(schedule),
-      printable(schedule.relay()), schedule.epoch(), describe(schedule.named()),
+      frame_age(schedule, schedule.first_tick(), boot) / 1ms, kind_of_driver(schedule),
+      describe_driver(schedule), printable(schedule.relay()), schedule.epoch(),
+      describe(schedule.named()),
       schedule.renews() ? "; the base may be told to keep its speed until it starts" : "");
 }
 
@@ -149,6 +150,7 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.attached().epoch());
     case Record::kInstruction:
       if (record.instruction().id() == 0) return "parked";
+      if (!record.instruction().person().empty()) return describe_takeover(record.instruction());
       return fmt::format("instruction {}{}{}: {}{}", record.instruction().id(),
                          record.instruction().chained() > 0 ? ", chained to the last" : "",
                          record.instruction().goal_digest() != 0 ? ", with a goal image" : "",
@@ -183,6 +185,8 @@ std::string describe(const Record& record, const Boot& boot) {
       return "noted its pose and odometry";
     case Record::kMarked:
       return "marked: " + in_quotes(record.marked().note());
+    case Record::kLooked:
+      return printable(record.looked().by()) + " looked through its camera";
     case Record::kLapse:
       return "the lease ran out: " + describe(record.lapse());
     case Record::BODY_NOT_SET:
@@ -194,6 +198,14 @@ std::string describe(const Record& record, const Boot& boot) {
 std::string describe_task(const Instruction& instruction) {
   return instruction.task().empty() ? ""
                                     : fmt::format(", for task {}", in_quotes(instruction.task()));
+}
+
+std::string describe_takeover(const Instruction& instruction) {
+  return fmt::format("taken over by {}, {}{}", printable(instruction.person()),
+                     instruction.text().empty()
+                         ? "with no task"
+                         : "in the midst of " + in_quotes(instruction.text()),
+                     describe_task(instruction));
 }
 
 std::string describe(const Orders::Order& order) {
@@ -263,7 +275,12 @@ std::string_view describe(Brake::Reason reason) {
   return kWords.contains(reason) ? kWords.at(reason) : "a reason that this release does not know";
 }
 
-std::string describe_model(const Schedule& schedule) {
+std::string_view kind_of_driver(const Schedule& schedule) {
+  return schedule.person().empty() ? "model" : "person";
+}
+
+std::string describe_driver(const Schedule& schedule) {
+  if (!schedule.person().empty()) return printable(schedule.person());
   std::string how = schedule.model_version_reported() ? "reported" : "configured";
   if (schedule.model_excused() != 0) {
     how += fmt::format("; on the operator's word, with no {} named",

@@ -35,7 +35,11 @@ std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
 std::string describe_deletion(const std::string& segment);
 std::string_view describe(Brake::Reason reason);
 // Its version and its server.
-std::string describe_model(const Schedule& schedule);
+// Of an instruction that names a person.
+std::string describe_takeover(const Instruction& instruction);
+// "model" or "person", and which.
+std::string_view kind_of_driver(const Schedule& schedule);
+std::string describe_driver(const Schedule& schedule);
 
 // How old the schedule's frame is when `tick` starts.
 Duration frame_age(const Schedule& schedule, Tick tick, const Boot& boot);

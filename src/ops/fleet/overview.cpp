@@ -145,7 +145,11 @@ Overview::Overview(const States& round, const Registry& all, std::string watched
       (std::exchange(worst, false) ? troubles : lesser_troubles).push_back(std::move(trouble));
     }
   }
-  std::ranges::stable_sort(troubles, {}, &Trouble::kind);
+  std::ranges::stable_sort(troubles, {}, [](const Trouble& one) {
+    const bool queues = one.kind == Trouble::kStuck;
+    return std::pair(one.kind,
+                     queues ? -std::int64_t{one.robot->telemetry().plea().waited_s()} : 0);
+  });
   lacks_air = lacking_over_rest > 0;
 
   robots = registry.robots().size() - robots_by_state[kSignedOff];

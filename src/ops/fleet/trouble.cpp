@@ -5,9 +5,11 @@
 #include <bit>
 #include <utility>
 
+#include "base/build.h"
 #include "guard/limits.h"
 #include "log/hindrance.h"
 #include "ops/names.h"
+#include "wire/plea.h"
 
 namespace leash::ops {
 namespace {
@@ -188,6 +190,13 @@ std::optional<Trouble> halt_of(const RobotState& robot) {
       "has not advanced a metre since it halted: " + words_for(telemetry.recurring_halt(), robot)};
 }
 
+std::optional<Trouble> plea_of(const RobotState& robot) {
+  if (!robot.telemetry().has_plea() || robot.has_sign_off()) return {};
+  const wire::Plea& plea = robot.telemetry().plea();
+  return Trouble{&robot, Trouble::kStuck,
+                 fmt::format("{} (for {})", as_text(describe(plea)), rough_time(plea.waited_s()))};
+}
+
 std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<Versions>& served) {
   // To stop a version's servers is one way to roll it back, and no trouble.
   if (!robot.on_fallback() || !served || !served->contains(robot.model_version())) return {};
@@ -286,6 +295,15 @@ bool is_brief_stop(const RobotState& robot) {
          robot.halted_ms() <= kLongestBriefStopMs;
 }
 
+std::optional<bool> is_stuck(const RobotState& robot) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  if (!is_heard(robot)) return {};
+  // Any other plea would hide that one. A robot of another build may never judge itself.
+  if (telemetry.has_plea())
+    return telemetry.plea().why() <= wire::Plea::BLOCKED ? std::optional(true) : std::nullopt;
+  return telemetry.has_x_m() && telemetry.build() == build() ? std::optional(false) : std::nullopt;
+}
+
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;
   std::string words = words_for(robot.telemetry().hindrance(), robot);
@@ -352,7 +370,9 @@ std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Ve
     troubles.push_back(*std::move(trouble));
     return true;
   };
-  const bool halted = add(halt_of(robot));
+  const bool is_blocked =
+      add(plea_of(robot)) && robot.telemetry().hindrance() == log::Hindrance::BLOCKED;
+  const bool halted = is_blocked || add(halt_of(robot));
   if (robot.has_sign_off()) return troubles;
   if (!halted && !add(lack_of_plans(robot, served))) {
     add(fallback_of(robot, served));

@@ -20,6 +20,7 @@ struct Trouble {
   // kNoPlans keep the robot from its work.
   enum Kind : std::uint8_t {
     kDoubled,
+    kStuck,  // Or waits for a person for another cause.
     kHalted,
     kUnheard,
     kNoPlans,
@@ -29,8 +30,8 @@ struct Trouble {
     kRadioDown
   };
   static constexpr auto kNames =
-      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "on_fallback",
-                                       "creeping", "disk_low", "radio_down"});
+      std::to_array<std::string_view>({"doubled", "stuck", "halted", "unheard", "no_plans",
+                                       "on_fallback", "creeping", "disk_low", "radio_down"});
 
   const RobotState* robot = nullptr;
   Kind kind = kHalted;
@@ -43,6 +44,8 @@ Versions versions_in(const States& states);
 
 // Whether a halted robot's stop is still of the kind that ordinary work brings.
 bool is_brief_stop(const RobotState& robot);
+// Whether plans drive it nowhere. Absent: that is not known.
+std::optional<bool> is_stuck(const RobotState& robot);
 // What the robot itself says keeps it from using a plan.
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.

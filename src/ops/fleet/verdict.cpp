@@ -477,6 +477,7 @@ class Judge {
       add(fault_if(grave && std::ranges::any_of(robots, is_kept_from_work)), cause, "{} {}{}.",
           part_of(robots.size(), all + gone, "robot"), words, detail(robots));
     };
+    tell(Trouble::kStuck, "robots_stuck", "waiting for a person at `leash desk`", typical_of);
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     if (!all_just_woke())
       tell(Trouble::kUnheard, "robots_unheard", how_unheard(by_kind[Trouble::kUnheard]), names_of);

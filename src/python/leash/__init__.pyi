@@ -155,6 +155,8 @@ class Robot:
     def add_view(self, camera: str, captured: float, jpeg: _Jpeg, *,
                  format: str | None = None) -> None:
         """From one of the config's `cameras`."""
+    def ask_for_help(self, why: str) -> None:
+        """Joins the queue for a person. An empty reason withdraws that. See docs/takeover.md."""
     def mark(self, note: str = "") -> None:
         """Logs the note, and keeps every frame from 20 s before until 10 s after."""
     def add_odometry(self, measured: float, linear_m_s: float, angular_rad_s: float) -> None:
@@ -216,6 +218,41 @@ class Robot:
 
 _Order = dict[str, Any]
 _Orders = list[_Order]
+
+class DeskError(RuntimeError):
+    """A robot could not be seen, taken over or handed back."""
+
+class Picture:
+    @property
+    def jpeg(self) -> bytes: ...
+    @property
+    def age(self) -> float:
+        """At most so many seconds, as of now."""
+
+class Desk:
+    """Looks at one robot at a time and drives it, as `leash desk` does. See docs/takeover.md.
+
+    Bad input raises ValueError. Closing a desk leaves a robot that it has taken standing.
+    """
+    def __init__(self, key: str | os.PathLike[str], relays: Sequence[str] = ()) -> None: ...
+    def queue(self, *, timeout: float = 5.0) -> list[dict[str, Any]]:
+        """The `robot`, `why` and `waited_s` of each that waits for a person, the longest first."""
+    def watch(self, robot: str, *, timeout: float = 5.0) -> None:
+        """Turns to that robot."""
+    def picture(self, *, timeout: float = 5.0) -> Picture:
+        """The newest, once there is one that this has not returned before."""
+    def take(self, *, why: str, top_speed: float = 0.5, from_others: bool = False,
+             timeout: float = 5.0) -> None: ...
+    def drive(self, picture: Picture, v: float, w: float) -> bool:
+        """Pass the picture that the person sees. The command lapses 0.5 s after its capture.
+
+        False if this desk may not drive by that picture, so that nothing was sent.
+        """
+    def hand_back(self, *, timeout: float = 5.0) -> None: ...
+    def state(self) -> dict[str, Any]: ...
+    def close(self) -> None: ...
+    def __enter__(self) -> Desk: ...
+    def __exit__(self, *args: object) -> None: ...
 
 class OrderError(RuntimeError):
     """The order is not durable, or not every robot was seen to obey. It may still be in force."""

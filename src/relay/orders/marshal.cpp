@@ -98,20 +98,23 @@ void Marshal::review(RobotLink& robot) const {
   RobotOrders& own = robot.orders;
   if (std::exchange(own.reviewed, replica_.version()) != replica_.version()) {
     own.needs = 0;
-    own.held_anywhere = own.held_in_areas = own.has_areas = own.has_lifted_one = false;
+    own.holds_anywhere = 0;
+    own.held_in_areas = own.has_areas = own.has_lifted_one = false;
     for (const wire::Order& order : replica_.book().orders()) {
       if (!orders::selects(order, robot.name)) continue;
       own.has_areas |= orders::has_area(order);
       own.has_lifted_one |= own.foreign_lifts.is_lifted(orders::id_of(order));
       own.needs = std::max(own.needs, replica_.arrival(orders::id_of(order)).version);
-      if (orders::holds(order))
-        (orders::has_area(order) ? own.held_in_areas : own.held_anywhere) = true;
+      if (!orders::holds(order)) continue;
+      own.held_in_areas |= orders::has_area(order);
+      own.holds_anywhere += orders::has_area(order) ? 0 : 1;
     }
   }
   const bool is_behind = own.has < own.needs;
   const bool is_too_old = own.needs > 0 && !is_behind && !can_obey(own, own.has_areas);
-  own.held = own.held_anywhere || own.says_held || (is_too_old && own.held_in_areas);
-  own.withheld = own.held || !replica_.steers() || is_behind || is_too_old || own.has_lifted_one;
+  own.held = own.holds_anywhere > 0 || own.says_held || (is_too_old && own.held_in_areas);
+  own.is_informed = replica_.steers() && !is_behind && !is_too_old && !own.has_lifted_one;
+  own.withheld = own.held || !own.is_informed;
 }
 
 void Marshal::follow(Instant now) {

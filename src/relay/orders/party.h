@@ -24,8 +24,9 @@ struct OrderParty {
 };
 
 struct RobotOrders : OrderParty {
-  bool withheld = false;  // It gets no plans.
-  bool held = false;      // As far as the relay can tell.
+  bool is_informed = false;  // The relay steers, and the robot can obey all its orders for it.
+  bool withheld = false;     // It gets no model's plans.
+  bool held = false;         // As far as the relay can tell.
   bool says_held = false;
   bool slowing = false;
   std::uint64_t fault = 0;
@@ -40,7 +41,7 @@ struct RobotOrders : OrderParty {
   // What the book of version `reviewed` has for this robot.
   BookVersion reviewed = 0;
   BookVersion needs = 0;
-  bool held_anywhere = false;
+  int holds_anywhere = 0;
   bool held_in_areas = false;
   bool has_areas = false;
   bool has_lifted_one = false;

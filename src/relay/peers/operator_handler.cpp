@@ -19,7 +19,7 @@ constexpr std::size_t kMostBytesWithHolds = 64 << 10;
 
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (callers_.size() == kMostCallers) return network_.close(link);
-  callers_.emplace(link, Caller{wire::Channel(network_, link), peer.name, now});
+  callers_.emplace(link, Caller{{wire::Channel(network_, link), peer.name, now, peer.site}});
 }
 
 wire::Channel* OperatorHandler::channel(LinkId link) {
@@ -38,13 +38,13 @@ void OperatorHandler::sweep(Instant now) {
   });
 }
 
-bool OperatorHandler::on_message(Instant now, LinkId link, const wire::Envelope& message) {
+bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& message) {
   Caller& caller = callers_.at(link);
   if (message.has_receipt()) {
     caller.courier.on_receipt(now, caller.channel, message.receipt());
     return true;
   }
-  if (!message.has_order_request()) return false;
+  if (!message.has_order_request()) return on_desks_message(now, parts_, caller, message);
   const wire::OrderRequest& request = message.order_request();
   caller.heard = request.done() ? Instant::min() : now;
   if (request.number() <= caller.number) return true;

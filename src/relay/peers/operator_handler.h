@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "relay/peers/desk_handler.h"
 #include "relay/peers/parts.h"
 
 namespace leash::relay {
@@ -17,7 +18,10 @@ class OperatorHandler {
   void on_link_down(LinkId link) { callers_.erase(link); }
   [[nodiscard]] wire::Channel* channel(LinkId link);
   // False if it is no message of an operator.
-  bool on_message(Instant now, LinkId link, const wire::Envelope& message);
+  bool on_message(Instant now, LinkId link, wire::Envelope& message);
+  void on_sight(Instant now, const RobotLink& from, wire::Envelope& message) {
+    for (auto& [link, caller] : callers_) show_sight(now, caller, from, message);
+  }
   void sweep(Instant now);
   void set_region(std::vector<std::string> sites, std::set<std::string> revoked_operators) {
     region_ = std::move(sites);
@@ -30,15 +34,11 @@ class OperatorHandler {
     std::uint64_t audience = 0;
     wire::OrderId id;
   };
-  struct Caller {
-    wire::Channel channel;
-    std::string name;
-    Instant heard;
+  struct Caller : Seat {
     std::uint64_t number = 0;
     std::optional<Reserved> reserved;
     std::string change;       // Its last order or lift.
     BookVersion version = 0;  // One that has that change.
-    wire::Courier courier{wire::Courier::kAnyBurst};
   };
 
   Result<> pass_on_clearances(Instant now, const wire::OrderRequest& request);

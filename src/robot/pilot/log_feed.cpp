@@ -46,7 +46,8 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
   if (kind == log::Record::kInstruction || kind == log::Record::kPin ||
       kind == log::Record::kOrders || kind == log::Record::kSpeedLimit ||
-      kind == log::Record::kPriority || kind == log::Record::kMarked) {
+      kind == log::Record::kPriority || kind == log::Record::kMarked ||
+      kind == log::Record::kLooked) {
     prompt(now);
   }
   const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;

@@ -55,7 +55,8 @@ guard::Plan view_of(const wire::Plan& plan) {
           .model_version = plan.model_version().name(),
           .step = Duration{plan.step_us()},
           .linear_um_s = span_of(plan.linear_um_s()),
-          .angular_urad_s = span_of(plan.angular_urad_s())};
+          .angular_urad_s = span_of(plan.angular_urad_s()),
+          .driver = {plan.person(), plan.takeover()}};
 }
 
 // The log must be able to say where each command came from.
@@ -64,6 +65,8 @@ bool is_name(const std::string& text) {
 }
 
 bool is_labelled(const wire::Plan& plan) {
+  if (!plan.person().empty())
+    return plan.server().empty() && !plan.has_model_version() && plan.named().empty();
   return is_name(plan.server()) && is_name(plan.model_version().name()) &&
          plan.named_size() <= wire::kMaxNamedValues &&
          std::ranges::all_of(plan.named(), is_name, &wire::NamedValue::name);
@@ -131,7 +134,8 @@ void Pilot::chain_instruction(Instant now, std::string text, std::string goal_im
 
 void Pilot::begin_instruction(Instant now, std::string text, std::string goal_image,
                               std::uint32_t chained) {
-  gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_}, chained);
+  const bool parks = text.empty() && !driver_.is_person();
+  gate_.set_instruction(InstructionId{parks ? 0 : ++instructions_}, chained);
   commitment_.forget();
   ++changes_;
   instruction_text_ = std::move(text);
@@ -147,6 +151,16 @@ void Pilot::begin_instruction(Instant now, std::string text, std::string goal_im
   record.set_task(task_name_);
   record.set_chained(chained);
   record.set_goal_digest(goal_digest_);
+  record.set_person(driver_.person);
+}
+
+void Pilot::set_driver(Instant now, Driver driver) {
+  driver_ = std::move(driver);
+  gate_.set_driver({driver_.person, driver_.takeover});
+  // The first to be reported may have been decided already.
+  ticks_to_take_ = 2;
+  set_instruction(now, instruction_text_, goal_image_);
+  tally_.versions.note_person(driver_.is_person());
 }
 
 void Pilot::set_priority(Instant now, float weight) {
@@ -206,13 +220,14 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   local_stop_ = report.local_stop;
   if (std::exchange(only_held_, report.only_held) != report.only_held) ++changes_;
   last_tick_ = report.tick;
+  if (ticks_to_take_ > 0 && !order_owed_) --ticks_to_take_;
   reported_at_ = now;
   slack_ = report.slack;
   rim_ = report.rim;
   wheels_behind_ = report.wheels_behind;
   takes_renewals_ = report.takes_renewals;
-  tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{},
-             relay_cause_.latest(), overstated_um_s(settings_.limits, report));
+  tally_.add(settings_.grid.start_of(report.tick), report, awaits_model(), relay_cause_.latest(),
+             overstated_um_s(settings_.limits, report));
   forecast_.on_report(report);
   if (report.command && report.command->source == guard::Source::kPlan)
     commitment_.on_planned_tick(now);
@@ -266,7 +281,8 @@ wire::Motion Pilot::motion(Instant now) const {
   if (only_held_ || shutting_down()) return wire::PARKED;
   const auto& command = forecast_.last_command();
   if (!command || command->source == guard::Source::kBrake) return wire::BRAKING;
-  return command->source == guard::Source::kPlan ? wire::DRIVING : wire::WAITING;
+  if (command->source == guard::Source::kPlan) return wire::DRIVING;
+  return awaits_model() ? wire::WAITING : wire::PARKED;
 }
 
 std::optional<Instant> Pilot::leased_capture() const {
@@ -391,7 +407,8 @@ bool Pilot::settle_candidate(Instant now, const guard::Report& report) {
     if (InstructionId{candidate_->plan.frame().instruction()} == instruction()) {
       commitment_.on_start(now, candidate_->plan, candidate_->captured);
     }
-    tally_.versions.on_plan(tally_.ticks, candidate_->plan.model_version().name());
+    if (candidate_->plan.person().empty())
+      tally_.versions.on_plan(tally_.ticks, candidate_->plan.model_version().name());
     candidate_.reset();
   } else {
     candidate_->missed(report.refused ? in_detail(*report.refused) : Refusal::kMissedTick);
@@ -469,8 +486,7 @@ void Pilot::log_report(Instant now, const guard::Report& report) {
 void Pilot::log_hindrance(Instant now) {
   const log::Hindrance::Reason own = own_hindrance(now);
   log::Hindrance::Reason reason = own;
-  if (reason == log::Hindrance::NONE && instruction() != InstructionId{})
-    reason = relay_cause_.at(now);
+  if (reason == log::Hindrance::NONE && awaits_model()) reason = relay_cause_.at(now);
   tally_.on_hindrance(own, reason);
   if (reason == log::Hindrance::TOO_LATE || reason == log::Hindrance::NO_PLANS) {
     feed_.sync_by(now + feed_.sync_times().doubt_after());
@@ -509,7 +525,7 @@ Pilot::Findings Pilot::find_hindrances(Instant now) const {
                                                            : Hindrance::CAMERA_SILENT),
           // Frames come and ticks do not, as when the base's send() never returns.
           when(now - reported_at_ > kMotorLoopSilence, Hindrance::COMMANDS_LATE),
-          when(only_held_, Hindrance::HELD)};
+          when(blocked_, Hindrance::BLOCKED), when(only_held_, Hindrance::HELD)};
 }
 
 log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
@@ -517,6 +533,13 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
     if (reason != log::Hindrance::NONE) return reason;
   }
   return log::Hindrance::NONE;
+}
+
+std::string Pilot::describe_own_hindrance(Instant now) const {
+  const log::Hindrance::Reason why = own_hindrance(now);
+  if (why == log::Hindrance::NONE) return "";
+  const std::string words(log::describe(why));
+  return stops() == 0 || restraints_.empty() ? words : words + ": " + restraints_.substr(0, 400);
 }
 
 log::Reasons Pilot::own_hindrances(Instant now) const {
@@ -537,6 +560,7 @@ std::optional<Refusal> Pilot::obstacle() const {
   if (local_stop_) return in_detail(Refusal::kLocalStop);
   if (speed_limit_um_s() == 0) return Refusal::kSpeedLimit;
   if (feed_.failing()) return Refusal::kLogFailed;
+  if (blocked_) return Refusal::kHalted;
   return std::nullopt;
 }
 

@@ -49,6 +49,15 @@ struct Pin {
   friend bool operator==(const Pin&, const Pin&) = default;
 };
 
+// Who may drive a robot: a person, under the order with that id, or else the models.
+struct Driver {
+  std::string person;
+  std::uint64_t takeover = 0;
+
+  [[nodiscard]] bool is_person() const { return !person.empty(); }
+  friend bool operator==(const Driver&, const Driver&) = default;
+};
+
 // A state machine on the control thread, which reads no clock and does no I/O. `now` never falls.
 // The caller hands over waiting reports before anything else, and reads next_timer() again after
 // every call. The first batch is due at once.
@@ -83,6 +92,13 @@ class Pilot {
   // The lease runs on. `pins` is what the Guard has sensed since this one was asked for: it starts
   // no schedule from before then.
   void set_pin(Instant now, Pin pin, std::uint32_t pins = 0);
+  // Ends the lease, and begins the same instruction anew. A person has one even with no task.
+  void set_driver(Instant now, Driver driver);
+  // What a robot that is `stuck` drives is no progress. One that is `blocked` takes no plans.
+  void set_plight(bool stuck, bool blocked) {
+    tally_.gets_nowhere = stuck;
+    if (std::exchange(blocked_, blocked) != blocked) ++changes_;
+  }
   // A camera that is not trusted yet has given a new picture, so it is not silent.
   void on_untrusted_frame(Instant now) { camera_seen_at_ = now; }
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
@@ -103,6 +119,9 @@ class Pilot {
   void on_timed_stop(Instant now, const TimedStop& stop);
   void note_mark(Instant now, std::string note) {
     feed_.note(now, log::Record::kMarked).mutable_marked()->set_note(std::move(note));
+  }
+  void note_look(Instant now, std::string by) {
+    feed_.note(now, log::Record::kLooked).mutable_looked()->set_by(std::move(by));
   }
   // It starts a sync only if the robot `moved` and takes no plans, so no plan ever waits for one.
   void note_track(Instant now, log::Track track, bool moved) {
@@ -136,6 +155,13 @@ class Pilot {
   [[nodiscard]] std::uint64_t goal_digest() const { return goal_digest_; }
   [[nodiscard]] float priority() const { return priority_; }
   [[nodiscard]] const Pin& pin() const { return pin_; }
+  [[nodiscard]] const Driver& driver() const { return driver_; }
+  // It has a task, and no person has it.
+  [[nodiscard]] bool awaits_model() const {
+    return instruction() != InstructionId{} && !driver_.is_person();
+  }
+  // A person is the driver, and a tick has shown that no earlier driver's lease runs on.
+  [[nodiscard]] bool person_has_it() const { return driver_.is_person() && ticks_to_take_ == 0; }
   // How many instructions before it still count.
   [[nodiscard]] std::uint32_t chained() const { return gate_.chained(); }
   // Its own, or else the relay's.
@@ -147,6 +173,8 @@ class Pilot {
   [[nodiscard]] wire::Motion motion(Instant now) const;
   // Why they would be, of the causes that lie in the robot itself.
   [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
+  // Empty if there is none.
+  [[nodiscard]] std::string describe_own_hindrance(Instant now) const;
   // That one, and all that stand beside it.
   [[nodiscard]] log::Reasons own_hindrances(Instant now) const;
   // Every stop, halt and hold that stands, whichever hindrance comes first.
@@ -208,7 +236,7 @@ class Pilot {
   void log_report(Instant now, const guard::Report& report);
   void log_hindrance(Instant now);
   // The best explanation is first. Those that do not hold are NONE.
-  using Findings = std::array<log::Hindrance::Reason, 7>;
+  using Findings = std::array<log::Hindrance::Reason, 8>;
   [[nodiscard]] Findings find_hindrances(Instant now) const;
   bool send_order(const std::optional<guard::Schedule>& durable,
                   const std::optional<guard::Schedule>& fallback = {});
@@ -231,6 +259,8 @@ class Pilot {
   std::uint64_t goal_digest_ = 0;
   float priority_ = 0;
   Pin pin_;
+  Driver driver_;
+  int ticks_to_take_ = 0;
   std::uint32_t pins_ = 0;
   std::uint32_t instructions_ = 0;
   std::uint64_t changes_ = 0;
@@ -263,6 +293,7 @@ class Pilot {
   bool order_owed_ = false;
   bool local_stop_ = false;
   bool only_held_ = false;
+  bool blocked_ = false;
   bool done_ = false;
 };
 

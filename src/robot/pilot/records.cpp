@@ -70,6 +70,7 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   out.set_model_version_reported(plan.model_version().reported());
   if (plan.model_version().has_excused()) out.set_model_excused(plan.model_version().excused());
   out.set_server(plan.server());
+  out.set_person(plan.person());
   out.set_relay(std::string(relay));
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
   out.set_step_us(plan.step_us());

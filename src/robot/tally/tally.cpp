@@ -90,7 +90,7 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, R
   } else {
     timesheet.add_unplanned(relays, speed);
   }
-  if (velocity == Velocity{}) return;
+  if (velocity == Velocity{} || gets_nowhere) return;
   const std::int32_t doubt = std::clamp(velocity.linear_um_s, -overstated_um_s, overstated_um_s);
   advance({velocity.linear_um_s - doubt, velocity.angular_urad_s});
 }

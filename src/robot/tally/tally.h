@@ -20,7 +20,8 @@ namespace leash::robot {
 struct Tally {
   using Reason = log::Hindrance::Reason;
 
-  Velocity top;  // The fastest that the robot is ever commanded.
+  Velocity top;               // The fastest that the robot is ever commanded.
+  bool gets_nowhere = false;  // By its position, whatever the wheels do.
   std::uint64_t driven_um = 0;
   std::uint64_t advanced_um = 0;  // Under this instruction.
   // For its next metre. Only time in which it has a task and is free to move counts. Parking ends

@@ -16,7 +16,7 @@ constexpr std::size_t kVersionFramingBytes = 4;
 
 void VersionTally::begin_task() {
   task_ticks_ = 0;
-  driven_ = mixed_ = false;
+  driven_ = mixed_ = rescued_ = false;
 }
 
 void VersionTally::on_plan(std::uint64_t ticks, const std::string& version) {
@@ -42,7 +42,7 @@ void VersionTally::on_plan(std::uint64_t ticks, const std::string& version) {
 void VersionTally::add(wire::VersionWork::Count what, std::uint64_t amount) {
   // The last task's plan drives on into a chained one, or brakes.
   const bool counts = what == wire::VersionWork::DRIVEN_UM ? !versions_.empty() : driven_;
-  if (counts) (*versions_[0].work.mutable_counts())[what] += amount;
+  if (counts && !by_person_) (*versions_[0].work.mutable_counts())[what] += amount;
 }
 
 void VersionTally::add_tick(bool planned) {
@@ -62,7 +62,7 @@ void VersionTally::fill(wire::Telemetry& telemetry, std::size_t room_bytes) cons
 
 void VersionTally::finish_task() {
   add(wire::VersionWork::TASKS_DONE);
-  if (mixed_) return;
+  if (mixed_ || rescued_) return;
   add(wire::VersionWork::TIMED_TASKS);
   add(wire::VersionWork::TIMED_TICKS, task_ticks_);
 }

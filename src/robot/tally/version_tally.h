@@ -13,6 +13,12 @@ namespace leash::robot {
 class VersionTally {
  public:
   void begin_task();
+  // After begin_task(): a person has taken the robot, or handed it back. No version is credited
+  // with what a person does, or timed on that task.
+  void note_person(bool has_it) {
+    by_person_ = has_it;
+    rescued_ = true;
+  }
   // A plan of that version starts, or ends the task. `ticks` is the robot's count from its boot.
   void on_plan(std::uint64_t ticks, const std::string& version);
   void add(wire::VersionWork::Count what, std::uint64_t amount = 1);
@@ -33,6 +39,8 @@ class VersionTally {
   std::uint64_t task_ticks_ = 0;
   bool driven_ = false;  // The task, by any plan,
   bool mixed_ = false;   // and by more than one version.
+  bool by_person_ = false;
+  bool rescued_ = false;
 };
 
 }  // namespace leash::robot

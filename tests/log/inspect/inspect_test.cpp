@@ -191,7 +191,7 @@ TEST_F(Afternoon, CsvHasARowForEachTickAndKeepsTextAsText) {
   const guard::Command& motor = odd.motors.at(30'000);
   EXPECT_EQ(lines[51],
             fmt::format(R"(2026-03-09T14:13:00.000Z,pickers:7,0000000000000002,30000,)"
-                        R"({:.6f},{:.6f},plan,29960,"'=1,""2""",pool:12,relay-a,1,1)",
+                        R"({:.6f},{:.6f},plan,29960,"'=1,""2""",pool:12,relay-a,1,1,)",
                         motor.velocity.linear_um_s / 1e6, motor.velocity.angular_urad_s / 1e6));
 }
 

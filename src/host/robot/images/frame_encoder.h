@@ -25,6 +25,7 @@ class FrameEncoder {
   void follow_radio(Instant now, bool is_short);
   // Puts a JPEG in the place of each raw picture. They are valid until the next call.
   void encode(Cameras::Frame& frame);
+  std::string encode(const jpeg::Raw& picture) { return encoder_.encode(picture, encoding_); }
   // What the last frame's raw pictures came to. 0 before the first at this quality.
   [[nodiscard]] std::size_t last_bytes() const { return last_bytes_; }
   [[nodiscard]] int quality() const { return encoding_.quality; }

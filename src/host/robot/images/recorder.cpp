@@ -48,7 +48,8 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
   image.set_instruction_id(static_cast<std::uint32_t>(pilot.instruction()));
   image.set_instruction(pilot.instruction_text());
   image.set_goal_digest(goal_digest_);
-  if (sent) add_rest_of_request(robot, frame, *image.mutable_request());
+  if (sent && !pilot.driver().is_person())
+    add_rest_of_request(robot, frame, *image.mutable_request());
   if (sent && keep_image_) sent_.push_back(shot);
   if (film_) film_(std::move(shot));
   look_for_halt(now, pilot);  // No report comes while the motor loop is stuck.

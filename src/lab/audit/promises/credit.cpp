@@ -42,15 +42,25 @@ std::optional<std::string> fault_in(const Evidence& evidence, const Credit& cred
     return fmt::format("{} sent no plan for it under epoch {}", credit.relay,
                        static_cast<std::uint32_t>(credit.epoch));
   }
+  const Duration age = evidence.tick_start(row.boot, row.tick) - trail.frame->captured;
+  const auto explains = [&](const auto& steps) {
+    return steps.explain(evidence.limits(), credit.slowing, row.tick, age, from, row.velocity);
+  };
+  if (!credit.person.empty()) {
+    if (!credit.server.empty() || !credit.model_version.empty())
+      return "it names both a person and a model";
+    for (const records::Command* command : trail.commands) {
+      if (command->person == credit.person &&
+          explains(Steps{1, command->step, [&](std::size_t) { return command->velocity; }}))
+        return {};
+    }
+    return fmt::format("the command does not follow from any that {} gave for it", credit.person);
+  }
   bool answered = false;
   for (const records::Answer* answer : trail.answers) {
     if (answer->server != credit.server || answer->model_version != credit.model_version) continue;
     answered = true;
-    const Duration age = evidence.tick_start(row.boot, row.tick) - trail.frame->captured;
-    const guard::Limits& limits = evidence.limits();
-    if (plan_in(*answer, credit.slowed)
-            .explain(limits, credit.slowing, row.tick, age, from, row.velocity))
-      return {};
+    if (explains(plan_in(*answer, credit.slowed))) return {};
   }
   if (answered) return fmt::format("the command does not follow from {}'s answer", credit.server);
   return fmt::format("{} gave no answer to it with model {}", credit.server, credit.model_version);

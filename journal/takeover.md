@@ -1,0 +1,66 @@
+# Letting a person drive
+
+Area: robot. Status: current.
+
+## The problem
+
+A learned policy gets stuck. A trial as a new user found no picture in the office, and no word of a robot whose wheels spun for three minutes. The only way to drive it out was to pose as a model server and pin the robot to that.
+The guard suited a person well, but all around it failed:
+
+- An idle desk answered fastest, and took the whole fleet. With two robots pinned to it, one stick moved both.
+- A rollout outranked the pin, and drove the robot back into the kerb. Another pin displaced the person without a word.
+- A held or parked robot sent no frames, so nobody could look first.
+- A desk that answered each frame with the latest stick drove at a round trip of 2 s, while the log said 0.426 s.
+- The person counted as a bad GPU, and as a lagging version.
+
+## Who has the robot
+
+| option | why not |
+| --- | --- |
+| A pin to a version that is the person | Tried, as above. |
+| The robot keeps its driver on its own disk, and relays only forward | One writer, and no quorum. But a robot with an empty disk, or one that is put back to 0.5.0, returns to its model. It would also be a second mechanism beside the orders. Not built. |
+| A new kind of order | Old relays refuse to take it, and each piece of code that asks "is this a hold?" has to learn of it. Not built. |
+| A renewed order that turns into a hold | Renewals need clocks that agree, or a write each second. A robot with no fresh plan stands anyway. Not built. |
+| **A hold with one more field** | Chosen. |
+
+The book, the quorum and `spec/orders.pml` did not change. Relays withhold the model's plans as for any hold, and a node of 0.5.0 that does not know the field just holds the robot. Only the new robot reads it: if exactly one takeover binds it, that order is a speed limit and names the driver.
+
+**Two takeovers are two holds.** Books merge in any order, so two people can always take a robot at once. A rank would pick a winner, but could pick the one who came second, after the first was told that the robot was theirs. So the robot stands, and both are told.
+
+**Taking a robot from someone gives a new order first, and lifts the old once the robot has both.** The first idea was that a contested desk simply lifts its rival. Two desks that did so at once would lift each other, and the model would drive.
+A desk now lifts only orders that it saw before it gave its own. Two orders cannot each precede the other, so one always survives. For the same reason no desk backs off by itself.
+
+**A change of driver begins the instruction anew.** That already ends the lease and voids every earlier frame, so the guard needed only one more comparison, of the plan's driver. A person gets an instruction with no text if there is no task.
+
+## Tying a command to what was seen
+
+The page sends a command only from the callback that draws a picture, and names that picture. The desk sends it the next picture only after that, so none queues for a slow tab. A frozen or hidden tab sends nothing.
+A command is one step of 500 ms from the capture, so it stays that short where a model's lease was made longer.
+
+The age on the page is an upper bound from one round trip, and compares no clocks. It includes the way back to the robot, which makes it the age that the gate would find.
+
+## The log
+
+A reader of 0.5.0 would show a person's plan as a model's with no name, so such a log needs a new format. Raising the format for all logs would have made every upgraded robot unreadable to old tools, for a feature that most boots never use.
+So only a segment that names a person has format 4. The writer opens it with the takeover's own record, before any plan waits for the disk.
+
+## Pictures
+
+A robot keeps a copy of its camera's last picture, so that a look works after the camera has died. Simulated robots do so only while someone looks: 8,000 of them would copy 2.9 GB for each simulated second.
+
+No heartbeat says that a robot can show pictures. That would have changed the bytes on every simulated radio, and so every seeded figure. An old robot shows only as one that its relay hears and that does not answer. The desk gives no order for a robot that has not answered.
+
+## Finding a stuck robot
+
+The robot judges this itself, from the ticks that plans drove while its position stayed. A count of seconds would have named every robot that waits for a turn.
+Giving the same task anew does not restart the count, since a dispatcher that retries would hide the robot.
+
+A robot with no position whose model stands could be called stuck from its commands alone. It is left as not known, so that the word means one thing.
+
+Three jams stop a robot until it gets a task anew. That has a cost: a collision monitor that holds the wheels for 15 s looks the same, and such a robot used to drive on by itself.
+
+## What the tests caught
+
+- The search found that a relay passed a person's plans to a robot under another hold. The robot refused them, but the orders promise that none is sent. The relay now counts the holds.
+- The simulator's relays confirmed no takeover, since they had no operator in their keyring. The audit's rule begins at a confirmation, so it passed every run without judging any. Each test now requires a confirmation.
+- A desk that had handed back still showed its own takeover as another's, until the robot's next answer. A simulated person took the robot "from" that, and so from the real owner. Handing back now ends only once the robot says so.

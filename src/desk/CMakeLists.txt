@@ -1,0 +1,1 @@
+leash_library(desk leash_control_room)

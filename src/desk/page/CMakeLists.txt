@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+leash_library(desk_page leash_desk leash_ops nlohmann_json::nlohmann_json)
+leash_skimp_when_debugging(leash_desk_page)

@@ -1,0 +1,127 @@
+#include "relay/peers/desk_handler.h"
+
+#include <algorithm>
+
+namespace leash::relay {
+namespace {
+
+using wire::GazeReport;
+
+constexpr Duration kWatchLasts = 1s;
+constexpr Duration kRobotIsSilentAfter = 3s;
+constexpr Duration kPictureIsUselessAfter = 2s;
+constexpr std::size_t kMostQueued = 50;
+
+// To one customer, another's robots do not exist.
+bool may_see(const Seat& seat, const RobotLink& robot) {
+  return seat.site == robot.site || seat.site == wire::kEstate;
+}
+
+RobotLink* find_robot(Parts& parts, const Seat& seat, const std::string& name) {
+  RobotLink* robot = parts.fleet.find(name);
+  return robot != nullptr && may_see(seat, *robot) ? robot : nullptr;
+}
+
+// Holds bind a person too, so a robot must have every order that this relay has for it.
+std::string obstacle_to_driving(const Parts& parts, const RobotLink& robot) {
+  if (!parts.replica.may_free_robots()) {
+    return "its relay lets nobody drive until it has caught up, and a server or another relay has "
+           "told it which keys are withdrawn";
+  }
+  // The takeover itself is one.
+  if (robot.orders.says_held || robot.orders.holds_anywhere > 1) return "an order holds it";
+  return robot.orders.is_informed ? "" : "it has yet to confirm its orders";
+}
+
+GazeReport::Finding look_for(Instant now, const Parts& parts, const RobotLink* robot) {
+  // One that does not steer may not know that this operator's key is withdrawn.
+  if (!parts.replica.steers()) return GazeReport::NOT_READY;
+  if (robot == nullptr)
+    return parts.replica.knows_the_robots(now) ? GazeReport::UNKNOWN_ROBOT : GazeReport::NOT_READY;
+  if (now - robot->heard() > kRobotIsSilentAfter) return GazeReport::SILENT;
+  return robot->attached() ? GazeReport::PASSED_ON : GazeReport::STANDBY;
+}
+
+void tell_queue(Instant now, const Parts& parts, Seat& seat) {
+  if (!parts.replica.steers()) return;
+  std::vector<const RobotLink*> waiting;
+  for (const RobotLink& robot : parts.fleet.robots()) {
+    if (may_see(seat, robot) && look_for(now, parts, &robot) == GazeReport::PASSED_ON &&
+        !robot.last().has_sign_off() && robot.telemetry() != nullptr &&
+        robot.telemetry()->has_plea()) {
+      waiting.push_back(&robot);
+    }
+  }
+  std::ranges::stable_sort(waiting, std::greater(),
+                           [](auto* robot) { return robot->telemetry()->plea().waited_s(); });
+  waiting.resize(std::min(waiting.size(), kMostQueued));
+  wire::Envelope answer;
+  GazeReport& report = *answer.mutable_gaze_report();
+  for (const RobotLink* robot : waiting) {
+    GazeReport::Waiting& entry = *report.add_queue();
+    entry.set_robot(robot->name);
+    *entry.mutable_plea() = robot->telemetry()->plea();
+  }
+  seat.channel.send(answer);
+}
+
+void pass_on_gaze(Instant now, Parts& parts, Seat& seat, wire::Envelope& message) {
+  wire::Gaze& gaze = *message.mutable_gaze();
+  seat.courier.on_intake(now, gaze.intake());
+  RobotLink* robot = find_robot(parts, seat, gaze.robot());
+  wire::Envelope answer;
+  GazeReport& report = *answer.mutable_gaze_report();
+  report.set_desk(gaze.desk());
+  report.set_finding(look_for(now, parts, robot));
+  if (robot != nullptr) report.set_silent_ms((now - robot->heard()) / 1ms);
+  // A standby notes the desk too, so that pictures flow as soon as the robot arrives.
+  seat.watched = report.finding() >= GazeReport::STANDBY ? gaze.robot() : "";
+  seat.watched_at = now;
+  if (report.finding() == GazeReport::PASSED_ON) {
+    report.set_obstacle(obstacle_to_driving(parts, *robot));
+    gaze.set_by(seat.name);
+    gaze.clear_intake();
+    robot->channel.send(message);
+  }
+  seat.channel.send(answer);
+}
+
+void pass_on_plan(Parts& parts, const Seat& seat, wire::Envelope& message) {
+  wire::Plan& plan = *message.mutable_plan();
+  RobotLink* robot = find_robot(parts, seat, plan.robot());
+  const wire::Order* order = parts.replica.book().find(orders::Id{plan.takeover()});
+  if (robot == nullptr || order == nullptr || !orders::takes_over(*order, robot->name) ||
+      order->given().by() != seat.name || !obstacle_to_driving(parts, *robot).empty()) {
+    return;
+  }
+  plan.set_person(seat.name);
+  if (parts.options.on_plan) parts.options.on_plan(plan);
+  robot->channel.send(message);
+}
+
+}  // namespace
+
+bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& message) {
+  // Whatever a desk sends goes on over the robot's radio.
+  if (message.ByteSizeLong() > wire::kMaxDatagramBytes) return false;
+  if (message.has_gaze()) {
+    message.gaze().robot().empty() ? tell_queue(now, parts, seat)
+                                   : pass_on_gaze(now, parts, seat, message);
+  } else if (message.has_plan()) {
+    pass_on_plan(parts, seat, message);
+  } else {
+    return false;
+  }
+  seat.heard = now;
+  return true;
+}
+
+void show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message) {
+  if (seat.watched != from.name || seat.watched_at < now - kWatchLasts) return;
+  // A newer picture will come before the line has room for this one.
+  if (message.sight().has_picture() && seat.courier.backed_up()) return;
+  message.mutable_sight()->set_robot(from.name);
+  seat.courier.send(now, seat.channel, message, now + kPictureIsUselessAfter);
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,79 @@
+"""Robots that wait for a person. tests/robot/plight_test.cpp has the rules."""
+import json
+
+from rig import get, isolate, now, wait_for
+from rig.orders import serve, stand
+from rig.ros import RosRobot
+
+SPINS = "camera = lambda captured: robot.add_frame(captured, jpeg, [3, 4, 0, v, w, number])"
+JAMS = """
+def odometry():
+    left = unbraked() * (v < 0 or x < -0.3)
+    robot.add_odometry(leash.now(), v * left, w * left)
+"""
+
+
+def whys(desk):
+    return {one["robot"]: one["why"] for one in desk.queue(timeout=30)}
+
+
+def keeps_clip(site, robot, words):
+    return wait_for(lambda: words in site.leash("log", "clips", robot.log).stdout, 30)
+
+
+def test_stuck_asking_and_abandoned_robots_queue_by_their_waits(site, open_desk):
+    serve(site)
+    asks = site.robot(task="", log="keep_days = 1")
+    spins, lost, well = (site.robot(setup=setup, top=f"pose_on_map = {on_map}", log="keep_days = 1")
+                         for setup, on_map in ((SPINS, "true"), (SPINS, "false"), ("", "true")))
+    desk = open_desk(site, asks)
+    asks.do("robot.ask_for_help('door shut')")
+    assert wait_for(lambda: spins.name in whys(desk), 120)
+    assert list(whys(desk).items()) == [
+        (asks.name, "asks for help: door shut"),
+        (spins.name, "stuck: its model drives it, and its position does not move")]
+    assert lost.drives() and well.drives()
+    assert "robots_stuck" in site.status("--json").stdout
+    page = site.watch()
+
+    def stuck():
+        status, text = get(page, "/robots.json")
+        return status == 200 and {one["name"]: one["stuck"] for one in json.loads(text)}
+    assert wait_for(lambda: stuck() == {asks.name: None, spins.name: True, lost.name: None,
+                                        well.name: False}, 30), stuck()
+    assert keeps_clip(site, spins, "stuck") and keeps_clip(site, asks, "door shut")
+
+    with open_desk(site, asks, "bob") as bob:
+        bob.take(why="a test", timeout=30)
+        assert wait_for(lambda: bob.picture(timeout=30) and asks.name not in whys(desk), 30)
+    assert wait_for(lambda: "left standing: bob" in whys(desk).get(asks.name, ""), 30)
+    desk.take(why="to end it", from_others=True, timeout=30)
+    desk.hand_back(timeout=30)
+    assert wait_for(lambda: list(whys(desk)) == [spins.name], 30)
+
+
+def test_a_blocked_robot_stops_pushing_and_a_person_frees_it(site, open_desk):
+    serve(site)
+    robot = site.robot(setup=JAMS, top="pose_on_map = false")
+    desk = open_desk(site, robot)
+    assert wait_for(lambda: robot.do("(halt := robot.halt()) and halt.code == 'blocked'"), 120)
+    assert wait_for(lambda: whys(desk).get(robot.name, "").startswith("blocked"), 30)
+    assert stand(robot, seconds=5)
+    desk.take(why="a test", timeout=30)
+    assert wait_for(lambda: desk.drive(desk.picture(timeout=30), -0.5, 0)
+                    and robot.do("x") < -2, 60)
+    desk.hand_back(timeout=30)
+    freed = now()
+    assert wait_for(lambda: sum(tick[1] for tick in robot.ticks(freed)) * 0.02 > 0.3, 30)
+
+
+def test_a_ros_node_can_ask_for_help(make_site, leash):
+    isolate()
+    site = make_site()
+    site.issue("ana", "operator")
+    robot = RosRobot(site, log="keep_days = 1")
+    robot.instruct()
+    assert wait_for(lambda: "halted" in robot.said(), 20)
+    robot.once("/leash/ask_for_help", "lift full")
+    desk = leash.Desk(site.folder / "ana.key", site.dialled)
+    assert wait_for(lambda: list(whys(desk).values()) == ["asks for help: lift full"], 30)
