@@ -221,6 +221,12 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [Which old nodes must work](old-nodes.md) | current |
 
+## Robot
+
+| note | status |
+| --- | --- |
+| [Letting a person drive](takeover.md) | current |
+
 ## Sites
 
 | note | status |
