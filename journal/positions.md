@@ -14,6 +14,11 @@ wrong robots.
 | Move a late position on along the heading. | Not built. A state need not have a heading. |
 | The config says whether the pose is on the map. The robot widens each area by what it has commanded since its position, and names the orders that bind it. | Chosen. |
 
+**The default is that a robot has no position.** It was at first true in C++ and Python, so that their programs kept working. But the README's own
+robot passes wheel odometry, and after a restart it drove 3 m on through a held area while status said that it obeyed. A robot
+that wrongly has no position stands too often, and somebody notices. One that wrongly has a position is noticed by nobody.
+A `[vda5050]` table could have implied the key. It does not, since a vehicle that reports odometry has the same flaw.
+
 With a camera that lags by 200 ms, a robot at 1 m/s now rests 0.11 m inside a held area, where it rested 0.37 m. With no
 lag it rests 0.13 m inside. That is its braking distance, since an order binds a robot once it may be inside. Adding the
 braking distance to the width would keep the robot out, but would also hold each robot that passes within that distance

@@ -32,6 +32,7 @@ key = "{name}.key"
 relays = {relays}
 priority = {weight}
 hardware = "pretend"
+pose_on_map = true  # All pretend pickers start at the map's origin.
 [limits]
 expire_after_ms = 1000
 [log]

@@ -103,7 +103,7 @@ NativeBase descriptor_base(int fd, std::string format = kDescriptorFormat,
                            DescriptorOptions options = {});
 
 // What a keeper measures. The pose is reckoned from its speeds, from the robot's start, and drifts.
-// If it goes into a frame's state, write pose_on_map = false in the config.
+// So it is no position on the site's map: leave pose_on_map out of the config.
 struct Odometry {
   RobotClock::time_point measured;
   double x_m = 0;
@@ -176,7 +176,7 @@ class Robot {
 
   // `captured` is when the camera took the picture, not when the program got it. `state` goes to
   // the model with the image; begin it with x, y, yaw, v and w, as they were at the capture. Those
-  // are its position on the site's map, unless the config has pose_on_map = false.
+  // are its position on the site's map only if the config has pose_on_map = true.
   void add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state = {});
   // From one of the config's `cameras`. A frame is sent with a new image from each, and its plan is
   // only as fresh as the oldest.

@@ -8,7 +8,7 @@ Area: orders. Status: fixed.
 
 **Cause.** The pose that is reckoned from zero in each boot passed for a position.
 
-**Fix.** The bridge never takes that pose for one, and refuses a config that says so. A program that passes it on writes
-`pose_on_map = false`. [The design](../positions.md) has the costs.
+**Fix.** The bridge never takes that pose for one, and refuses a config that says so. A program that passes it on leaves
+`pose_on_map` false. [The design](../positions.md) has the costs.
 
 **Test.** `SettingsTest.OnlyOdometryThatIsSaidToBeOnTheMapIsAPosition`.

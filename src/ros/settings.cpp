@@ -176,8 +176,6 @@ BridgeConfig read_config_with(config::Table root, host::RobotConfig (*read_robot
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   read_stamp_timeout(root.table("ros"), config);
   if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
-  // ROS's `odom` counts from wherever its driver last started.
-  host::read_pose_on_map(root, false, config.robot);
   if (config.robot.pose_on_map && config.ros.odometry.empty()) {
     root.refuse("pose_on_map",
                 "cannot be true of a pose that is reckoned from a keeper's speeds; set "

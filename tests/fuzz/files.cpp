@@ -56,8 +56,8 @@ const Target kConfigs(
           "'all'\n",
           "key = 'k'\nrelays = 'a:1'\npast_frames = 2\n[limits]\nbase_timeout_ms = 40\n"
           "max_speed = 1.0\nbrake = 4\nexpire_after_ms = 1500\n[log]\nfolder = 'log'\n",
-          "key = 'k'\ninterfaces = ['a']\n[keeper]\nserial = 's'\nbaud = 115200\n[pixels]\nwidth = "
-          "64\n"
+          "key = 'k'\ninterfaces = ['a']\npose_on_map = true\n[keeper]\nserial = 's'\n"
+          "baud = 115200\n[pixels]\nwidth = 64\n"
           "[vda5050]\nbroker = 'mqtt://b:1883'\nmanufacturer = 'm'\ninstruction = 'to "
           "{x:.1f}'\n[[vda5050.actions]]\ntype = 'pick'\ninstruction = 'the {load}'\n",
           "key = 'k'\nslots = 2\n[model]\nurl = 'https://[::1]:8000/v2/models/m'\n[model.image]\n"

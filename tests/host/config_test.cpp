@@ -92,6 +92,7 @@ TEST_F(ConfigTest, ARobotIsRealWithRealCamerasUnlessItsConfigSaysOtherwise) {
   };
   EXPECT_FALSE(read("require_real_time = false")->options.declared.pretend_hardware);
   EXPECT_TRUE(read("camera = 'rendered'")->require_real_time);
+  EXPECT_FALSE(read("hardware = 'pretend'")->pose_on_map);
   EXPECT_FALSE(read("hardware = 'pretend'")->require_real_time);
   EXPECT_THAT(rendered("require_real_time = false"), testing::IsEmpty());
   EXPECT_THAT(rendered("hardware = 'pretend'\ncamera = 'sensor'"), testing::IsEmpty());

@@ -202,17 +202,13 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   if (root.has("vda5050")) {
     config.vda5050 = vda5050::read_settings(root.table("vda5050"), options.name, options.limits);
   }
-  read_pose_on_map(root, true, config);
-  return config;
-}
-
-void read_pose_on_map(config::Table root, bool usually, RobotConfig& config) {
-  config.pose_on_map = root.boolean("pose_on_map", usually);
+  config.pose_on_map = root.boolean("pose_on_map", config.pose_on_map);
   if (config.vda5050 && !config.pose_on_map) {
     root.refuse("vda5050",
                 "needs a position on the fleet manager's map; give the robot a localised pose (on "
                 "ROS, with odometry_topic), and write pose_on_map = true at the config's top");
   }
+  return config;
 }
 
 std::optional<std::string> describe_top(const guard::Limits& limits) {

@@ -23,8 +23,10 @@ struct RobotConfig {
   std::filesystem::path log_folder;
   retention::CustodySettings custody;
   std::optional<vda5050::Settings> vda5050;
-  // Its poses are on the map that its site shares, and do not count from wherever it started.
-  bool pose_on_map = true;
+  // Its poses are on the map that its site shares, so an area's order binds it only inside the
+  // area. It is off by default because odometry counts from wherever the robot started, and took
+  // a restarted robot through a hold. Turn it on for a localised pose (journal/positions.md).
+  bool pose_on_map = false;
   Restraints::HowTo how_to;
   std::string wifi = "auto";  // The interface whose access point is its radio cell, or "off".
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
@@ -37,9 +39,6 @@ struct RobotConfig {
 RobotConfig read_robot_config(config::Table root);
 // For a base that obeys each command's deadlines, so the file need not state a timeout.
 RobotConfig read_deadline_robot_config(config::Table root);
-
-// Reads `pose_on_map`, which is `usually` if the file leaves it out.
-void read_pose_on_map(config::Table root, bool usually, RobotConfig& config);
 
 // For an operator to check.
 // A sentence, if the robot keeps below `max_speed` or `max_turn_rate`.

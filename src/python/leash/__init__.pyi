@@ -147,7 +147,8 @@ class Robot:
     def __exit__(self, *exception: object) -> None: ...
     def add_frame(self, captured: float, jpeg: _Jpeg, state: Sequence[float] | _Array = ..., *,
                   format: str | None = None) -> None:
-        """`captured` is the time of exposure. Begin `state` with x, y, yaw, v and w.
+        """`captured` is the time of exposure. Begin `state` with x, y, yaw, v and w. Those are a
+        position on the site's map only if the config has pose_on_map = true.
 
         With a `format`, such as "rgb8" or "bgr8", `jpeg` is instead an array of uint8 pixels, with
         any strides. They are copied. See docs/cameras.md.

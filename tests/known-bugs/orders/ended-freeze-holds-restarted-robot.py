@@ -14,6 +14,7 @@ site = start_site()
 site.server(Kserve(slow(0.03, steady(0.8))).url, slots=2)
 Desk(site).give("hold", "--area=-50,2.3,500,50")
 robot = site.robot(
+    on_map=True,
     setup="camera = lambda at: robot.add_frame(at, jpeg, [0 if x < 2.15 else x, 0, 0, v, w])")
 need(wait_for(lambda: robot.do("x > 8"), 30), "it did not get there")
 robot.exit() if CONTROL else robot.kill()

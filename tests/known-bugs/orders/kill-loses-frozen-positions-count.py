@@ -16,7 +16,7 @@ HELD = "x > 2.5 and v == 0 and robot.state().name == 'HELD'"
 site = start_site()
 Desk(site).give("hold", "--area=3,-5,50,5")
 serve(site, m_s=1.0)
-robot = site.robot(setup=FROZEN)
+robot = site.robot(setup=FROZEN, on_map=True)
 need(wait_for(lambda: robot.do(HELD if CONTROL else "x > 1"), 30), "the robot did not drive")
 sleep(CONTROL)
 x = robot.do("x")

@@ -19,7 +19,7 @@ def policy(inputs):
 site = start_site()
 site.server(Kserve(policy).url, "state.columns = [0, 1, 2, 3, 4, 5]\n", slots=2)
 Desk(site).give("hold", "--area=-50,4,50,50")
-robot = site.robot(setup=f"""
+robot = site.robot(on_map=True, setup=f"""
 seen, way = (0, 0), 1
 def camera(at):
     global seen, way

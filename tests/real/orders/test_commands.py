@@ -71,8 +71,8 @@ def test_an_area_holds_a_robot_that_enters_it_and_one_with_no_position(site):
     desk = Desk(site)
     order = desk.give("hold", "--area=1,-1,50,1")
     serve(site)
-    entering, beside = site.robot(), site.robot(setup="y = 5.0")
-    lost = site.robot(setup="x = math.nan")
+    entering, beside = site.robot(on_map=True), site.robot(setup="y = 5.0", on_map=True)
+    lost = site.robot(setup="x = math.nan", on_map=True)
     assert wait_for(lambda: entering.do("robot.state().name == 'HELD' and x > 1 and v == 0"), 30)
     assert stand(entering, lost)
     assert lost.metres() == 0
@@ -136,7 +136,7 @@ def test_an_operator_clears_a_bases_fault_and_no_later_one(site):
 def test_a_clear_names_a_silent_robot_and_ends_with_its_command(site):
     desk = Desk(site)
     serve(site)
-    robot = site.robot(setup=RUNAWAY).drives()
+    robot = site.robot(setup=RUNAWAY, on_map=True).drives()
     desk("lift", desk.give("limit", 0.9, "--all", "--wait"))
     robot.do("extra = 1.0")
     assert wait_for(lambda: "ran faster" in site.status().stdout, 20)

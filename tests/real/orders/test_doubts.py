@@ -144,7 +144,7 @@ def camera(captured):
 def test_a_robot_whose_position_jitters_on_an_areas_edge_stays_held(site):
     desk = Desk(site)
     serve(site)
-    robot = site.robot(setup=JITTER).drives()
+    robot = site.robot(setup=JITTER, on_map=True).drives()
     desk.give("hold", "--area=-99,0,99,9")
     assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0"), 10)
     assert stand(robot, seconds=3)

@@ -20,10 +20,26 @@ def with_state(state):
     return f"camera = lambda captured: robot.add_frame(captured, jpeg, {state})"
 
 
+def test_a_robot_that_passes_odometry_stands_under_an_areas_hold_after_a_restart(site):
+    desk = Desk(site)
+    serve(site, m_s=1.0)
+    robot = site.robot().drives(3.5)
+    order = desk.give("hold", "--area=3,-5,12,5", "--wait")
+    robot.exit()
+    restarted = now()
+    robot.start()  # It is still inside the area, and its x is 0 again.
+    assert wait_for(lambda: len(robot.ticks(restarted)) > 200, 60)
+    assert robot.metres(restarted) == 0
+    assert order in robot.do("robot.restraints()")[0]
+    assert wait_for(lambda: "1 of 1" in site.status().stdout, 15), site.status().stdout
+    desk("lift", order)
+    robot.drives()
+
+
 def test_a_late_camera_takes_a_robot_no_deeper_into_a_held_area(site):
     Desk(site).give("hold", "--area=1.5,-5,50,5")
     serve(site, m_s=1.0)
-    robot = site.robot(setup=LATE_CAMERA).drives()
+    robot = site.robot(setup=LATE_CAMERA, on_map=True).drives()
     assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0"), 30)
     assert 1 < robot.do("x") < 1.8
 
@@ -32,7 +48,7 @@ def test_a_restart_frees_no_robot_that_is_held_with_a_frozen_position(site):
     frozen = with_state("[0, 0, yaw, v, w, number]")
     Desk(site).give("hold", "--area=2,-5,50,5")
     serve(site, m_s=1.0)
-    robot = site.robot(setup=frozen).drives()
+    robot = site.robot(setup=frozen, on_map=True).drives()
     assert wait_for(lambda: robot.do("robot.state().name == 'HELD' and v == 0 and x > 1.5"), 60)
     robot.exit()
     restarted = now()
@@ -48,7 +64,7 @@ def test_nor_does_a_kill_as_it_drives(site):
     frozen = with_state("[0, 0, yaw, v, w, number]")
     Desk(site).give("hold", "--area=100,-5,150,5")
     serve(site, m_s=1.0)
-    robot = site.robot(setup=frozen).drives(2)
+    robot = site.robot(setup=frozen, on_map=True).drives(2)
     assert wait_for((robot.log / "frozen_position").exists, 20)
     assert robot.do("x") < 90
     robot.kill()
@@ -60,7 +76,8 @@ def test_an_area_counts_the_robots_that_it_binds_and_a_lost_one_has_no_place(sit
     desk, page = Desk(site), site.watch()
     serve(site)
     # The model takes no state as short as this, so that robot is parked at first.
-    outside, lost = site.robot(task="", setup=with_state("[x, y]")), site.robot()
+    outside = site.robot(task="", setup=with_state("[x, y]"), on_map=True)
+    lost = site.robot(on_map=True)
 
     def placed():
         status, body = get(page, "/robots.json")

@@ -98,11 +98,10 @@ class Node:
 class RosRobot:
     """A bridge with a base, a camera and a server that plans 0.5 m/s, but no stop node and no
     orders. `ros` is lines for that table, and `config` is as in Site.robot_config().
-    With `on_map`, its odometry is its position, as it must be under a fleet manager.
     A `controller` is the node under whose name the base listens."""
 
     def __init__(self, site, ros="", subnet=False, stamped=True, fast=False, model=None, slots=2,
-                 on_map=False, controller="", **config):
+                 controller="", **config):
         own_network()
         self.site, self.fast = site, fast
         self.env = {"NODE_SUBNET": "1"} if subnet else {}
@@ -111,8 +110,6 @@ class RosRobot:
         ros += '\ndiscovery = "subnet"\ndomain_id = 0' if subnet else ""
         ros += "" if stamped else '\ncommand_type = "Twist"'
         ros += f'\ncommand_topic = "{controller}/cmd_vel"' if controller else ""
-        if on_map or "[vda5050]" in config.get("rest", ""):
-            config["top"] = f"pose_on_map = true\n{config.get('top', '')}"
         site.robot_config("ros", **{"limits": "base_timeout_ms = 50"} | config
                           | {"rest": f"{config.get('rest', '')}\n[ros]\n{ros}\n"})
         self.base = self.node().do("base", int(stamped), controller).listen(STATE).listen(STATUS)

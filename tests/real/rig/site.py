@@ -113,9 +113,11 @@ class Site:
         return self.servers[-1]
 
     def robot_config(self, name, top="", limits="", log="keep_days = 1\nimages_mb = 0", rest="",
-                     relays=None, hardware=PRETEND):
-        """Each text is lines of TOML, for that part of the file. The log goes to NAME.log."""
+                     relays=None, hardware=PRETEND, on_map=False):
+        """Each text is lines of TOML, for that part of the file. The log goes to NAME.log.
+        With `on_map`, its pose is its position, as it must be under a fleet manager."""
         self.issue(name, "robot")
+        top = "pose_on_map = true\n" * (on_map or "[vda5050]" in rest) + top
         return self.write(f"{name}.toml",
                           f'key = "{name}.key"\nrelays = {json.dumps(relays or self.dialled)}\n'
                           f'{hardware}{top}\n[limits]\n{limits}\n[log]\nfolder = "{name}.log"\n'
