@@ -86,6 +86,7 @@ def run(folder: Path, robots: int, port: int, holds: int) -> None:
             assert model.stdout
             start(f"gpu-{i}", key_for(f"gpu-{i}", "server") + 'slots = 50\n[model]\n'
                   f'url = "{model.stdout.readline().strip()}"\n'
+                  'output = { kind = "velocities", step_ms = 100 }\n'
                   'image = { width = 16, height = 16, fit = "stretch" }\n',
                   BUILD / "leash", "server")
         for i, key in enumerate([key_for(f"picker-{i}", "robot") for i in range(robots)]):

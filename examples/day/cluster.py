@@ -26,6 +26,8 @@ relays = {relays}
 slots = {slots}
 [model]
 url = "{url}"
+output.kind = "velocities"
+output.step_ms = 100
 """
 ROBOT = """
 key = "{name}.key"

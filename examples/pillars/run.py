@@ -72,6 +72,8 @@ def drive(flags: argparse.Namespace, net: Path, folder: Path, ms: int) -> None:
     robots = [f"robot-{number + 1}" for number in range(flags.robots)]
     settings = {"server.slots": flags.slots, "server.model.image.width": train.WIDTH,
                 "server.model.image.height": train.HEIGHT, "server.model.state.name": '""',
+                "server.model.output.kind": '"velocities"',
+                "server.model.output.step_ms": round(1000 * train.STEP_S),
                 "server.model.instruction.warm_up": '"go to the red pillar"',
                 "robot.limits.expire_after_ms": flags.expiry, "robot.pose_on_map": "true"}
     with Run(folder) as run:

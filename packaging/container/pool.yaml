@@ -17,6 +17,8 @@ data:
 
     [model]
     url = "ws://127.0.0.1:8000"
+    # Write what your model gives. These are right for `leash fake-model`.
+    output = { kind = "velocities", step_ms = 100 }
     instruction.warm_up = "drive to x=1 y=0"
 ---
 apiVersion: apps/v1

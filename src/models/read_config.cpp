@@ -214,6 +214,11 @@ Output read_output(config::Table table) {
     table.refuse("named", fmt::format("write at most {} names, of at most {} bytes",
                                       wire::kMaxNamedValues - 1, wire::kMaxNameBytes));
   }
+  // No reply says what its numbers mean, and a wrong guess would drive the robot.
+  table.require("kind",
+                R"("velocities" if each step is m/s and rad/s, or "waypoints" if it is metres )"
+                "forward and left. Other units need linear_scale and angular_scale");
+  table.require("step_ms", "100, with the time between the model's steps");
   output.kind = table.choice(
       "kind", output.kind,
       {{"velocities", wire::ModelOutput::VELOCITIES}, {"waypoints", wire::ModelOutput::WAYPOINTS}});

@@ -61,7 +61,8 @@ const Target kConfigs(
           "[vda5050]\nbroker = 'mqtt://b:1883'\nmanufacturer = 'm'\ninstruction = 'to "
           "{x:.1f}'\n[[vda5050.actions]]\ntype = 'pick'\ninstruction = 'the {load}'\n",
           "key = 'k'\nslots = 2\n[model]\nurl = 'https://[::1]:8000/v2/models/m'\n[model.image]\n"
-          "width = 224\nmean = [0.5, 0.5, 0.5]\n[model.state]\ncolumns = [0, 1]\n"};
+          "width = 224\nmean = [0.5, 0.5, 0.5]\n[model.state]\ncolumns = [0, 1]\n"
+          "[model.output]\nkind = 'waypoints'\nstep_ms = 100\n"};
     },
     [](std::string_view input) {
       // With no absolute path in it, a config can name no file that exists.

@@ -279,6 +279,7 @@ class KeysInUse : public KeysCommand {
     const std::string url = model.output().substr(0, model.output().size() - 1);
     start(servers, "server", "pool",
           fmt::format("key = 'pool.key'\nslots = 6\n[model]\nurl = '{}'\n"
+                      "output = {{ kind = 'velocities', step_ms = 100 }}\n"
                       "instruction.warm_up = 'x=1 y=0'",
                       url));
   }

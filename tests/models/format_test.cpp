@@ -198,6 +198,16 @@ TEST(Config, TakesOnlyTheThreeWordsAndNeedsOneToSendNoId) {
   EXPECT_TRUE(parse_config("url = 'ws://m'\necho.name = ''\ncannot_name = ['request']"));
 }
 
+TEST(Output, HasNoMeaningUnlessTheConfigGivesIt) {
+  const auto refusal = [](const std::string& keys) {
+    return error_of(parse_whole_config("url = 'ws://m'\n" + keys));
+  };
+  EXPECT_THAT(refusal(""), AllOf(HasSubstr("output.kind"), HasSubstr("waypoints")));
+  EXPECT_THAT(refusal("output.step_ms = 100"), HasSubstr("output.kind"));
+  EXPECT_THAT(refusal("output.kind = 'velocities'"), HasSubstr("output.step_ms"));
+  EXPECT_EQ(refusal("output = { kind = 'velocities', step_ms = 100 }"), "no error");
+}
+
 TEST(Output, TakesTheChosenColumnsWithTheirUnits) {
   const Config config = parse_config(R"(
     url = "ws://m"

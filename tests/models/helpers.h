@@ -17,12 +17,20 @@ std::string error_of(const Result<T>& result) {
   return result ? "no error" : result.error().message;
 }
 
-// Reads the keys of a [model] table.
-inline Result<Config> parse_config(const std::string& text) {
+// Reads the keys of a [model] table, as they stand.
+inline Result<Config> parse_whole_config(const std::string& text) {
   return config::Document::parse(text, "server.toml").and_then([](config::Document document) {
     Config config = read_config(document.root());
     return document.finish().map([&] { return std::move(config); });
   });
+}
+
+// Likewise, but the model gives velocities in steps of 100 ms unless the text says otherwise.
+inline Result<Config> parse_config(std::string text) {
+  const auto has = [&](const char* words) { return text.find(words) != std::string::npos; };
+  if (!has("kind =")) text.insert(0, "output.kind = 'velocities'\n");
+  if (!has("step_ms =")) text.insert(0, "output.step_ms = 100\n");
+  return parse_whole_config(text);
 }
 
 inline std::string plain_jpeg(int width, int height, const std::string& colour) {

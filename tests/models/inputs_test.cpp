@@ -100,7 +100,7 @@ Result<Tensors> running_for(const std::string& keys) {
 TEST(Inputs, TellTheCommittedStepsFromTheCaptureOnInTheModelsOwnUnits) {
   const Tensors inputs = running_for(R"(delay.name = 'd'
       limits.name = 'l'
-      output = { linear_scale = 0.5, angular_scale = -2 })")
+      output = { kind = "velocities", step_ms = 100, linear_scale = 0.5, angular_scale = -2 })")
                              .value();
   EXPECT_EQ(describe(inputs[3]), R"("c" FP32 [4, 2])");
   EXPECT_THAT(*floats_of(inputs[3]),

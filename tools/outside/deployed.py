@@ -101,7 +101,8 @@ class Site(Processes):
                 '#relays = ["relay-b.example:7300"]': f'relays = ["{first}"]',
                 '#listen = "[::]:7300"': f'listen = "{address}"'})
         self.configure(etc / "server.toml", "gpu-1.toml", {
-            "relay-a.example:7300": both, "#slots = 1": "slots = 8", ":8000": f":{self.port}"})
+            "relay-a.example:7300": both, "#slots = 1": "slots = 8", ":8000": f":{self.port}",
+            "#kind": "kind", "#step_ms": "step_ms"})
         self.configure(scratch / "robot/robot.toml", "robot/robot.toml",
                        {"relay-a.example:7300": both})
 

@@ -82,6 +82,7 @@ class Field(Processes):
             self.add(name, "server", f"slots = {SERVERS[name][0]}", "[model]",
                      f"url = '{url}{name}'", f"max_batch = {SERVERS[name][1]}",
                      "image = { width = 16, height = 16 }",
+                     "output = { kind = 'velocities', step_ms = 100 }",
                      *["cannot_name = ['request', 'load']"] * (name in UNCHANGEABLE))
         for index, kind in enumerate(kind for kind in kinds for _ in range(kind.count)):
             self.add_robot(index, kind, cores[index % len(cores)])

@@ -104,7 +104,8 @@ class Region:
                                              str(index), SERVERS[machine].version, str(SPEED)]
         slots = max(1, len(SERVERS[machine].sites))  # So few that frames must share calls.
         self._configure(machine, "server", *lines, f"slots = {slots}", "[model]", "max_batch = 8",
-                        "url = 'ws://127.0.0.1:8000'", "image = { width = 16, height = 16 }")
+                        "url = 'ws://127.0.0.1:8000'", "image = { width = 16, height = 16 }",
+                        "output = { kind = 'velocities', step_ms = 100 }")
 
     def _add_robot(self, index: int, machine: str) -> None:
         robot, programs = ROBOTS[machine], self.folder / "programs/build"

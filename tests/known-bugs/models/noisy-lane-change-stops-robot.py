@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 
-from rig import SMALL, Kserve, need, now
+from rig import SMALL_WAYPOINTS, Kserve, need, now
 from script import CONTROL, finish, start_site
 
 NOISE = 0 if CONTROL else float(os.environ.get("NOISE", 0.02))
@@ -25,7 +25,7 @@ def policy(inputs):
 
 
 site = start_site()
-site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=40)
+site.server(Kserve(policy).url, SMALL_WAYPOINTS, slots=40)
 robots = [site.robot(limits="min_turn_radius_m = 2") for _ in range(12)]
 time.sleep(28)
 metres = [round(robot.metres(), 1) for robot in robots]

@@ -9,7 +9,7 @@ import time
 
 import numpy as np
 
-from rig import SMALL, Kserve, need, now, wait_for
+from rig import SMALL_WAYPOINTS, Kserve, need, now, wait_for
 from script import CONTROL, finish, start_site
 
 NOISE = float(os.environ.get("NOISE", 0.02))
@@ -26,7 +26,7 @@ def policy(inputs):
 
 
 site = start_site()
-site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=40)
+site.server(Kserve(policy).url, SMALL_WAYPOINTS, slots=40)
 robots = [site.robot(task=task, limits="min_turn_radius_m = 2") for task in ["left", "right"] * 6]
 need(wait_for(lambda: all(robot.events("answer") for robot in robots), 40), "a robot got no answer")
 time.sleep(25 * waits)

@@ -7,6 +7,9 @@ import pytest
 
 from rig import LEASH, ROOT, Kserve, free_port, get, isolate, run, slow, steady, wait_for
 
+SANDBOX = ("sandbox", "--set", 'server.model.output.kind="velocities"',
+           "--set", "server.model.output.step_ms=100")
+
 
 @pytest.fixture
 def site(make_site):
@@ -15,7 +18,7 @@ def site(make_site):
 
 def start(site, *flags):
     name = f"sandbox-{len(site.started)}"
-    process = site.spawn(name, LEASH, "sandbox", "box", *flags)
+    process = site.spawn(name, LEASH, *SANDBOX, "box", *flags)
     assert wait_for(lambda: "--check" in site.said(name), 60), site.said(name)
     return process
 
@@ -67,7 +70,7 @@ def test_a_second_run_leaves_the_running_ones_configs(site):
     model = Kserve(steady(0.5)).url
     address = f"127.0.0.1:{free_port()}"
     start(site, "--address", address, "--model", model, "--set", "robot.limits.max_speed=0.3")
-    second = site.leash("sandbox", "box", "--address", address, "--model", model)
+    second = site.leash(*SANDBOX, "box", "--address", address, "--model", model)
     assert "max_speed = 0.3" in (site.folder / "box/robot-1.toml").read_text()
     assert second.returncode == 2 and "already runs in box" in second.stderr
 
@@ -76,7 +79,7 @@ def test_a_run_that_is_refused_writes_no_config(site):
     with socket.create_server(("127.0.0.1", free_port())) as taken:
         for flag, value, why in (("--address", "%s:%d" % taken.getsockname(), "another port"),
                                  ("--set", "server.slots=-1", "slots")):
-            refused = site.leash("sandbox", "box", flag, value)
+            refused = site.leash(*SANDBOX, "box", flag, value)
             assert refused.returncode == 2 and why in refused.stderr
             assert not list((site.folder / "box").glob("r*.toml"))
 
@@ -102,7 +105,7 @@ def test_nor_does_a_taken_port_of_any_node_or_a_wrong_setting_of_a_robot_change_
                                  ("--set", "robot.limits.max_sped=0.3", "max_sped"),
                                  ("--set", "robot.keeper.baud=-1", "baud"),
                                  ("--set", "robot.ros.domain_id=-1", "domain_id")):
-            refused = site.spawn(name := f"refused-{len(site.started)}", LEASH, "sandbox", "box",
+            refused = site.spawn(name := f"refused-{len(site.started)}", LEASH, *SANDBOX, "box",
                                  *flags, flag, value)
             assert refused.wait(30) == 2 and why in site.said(name)
             assert configs() == before
@@ -112,7 +115,7 @@ def test_nor_does_a_taken_port_of_any_node_or_a_wrong_setting_of_a_robot_change_
 
 def test_under_nohup_it_outlasts_a_hang_up_and_its_configs_take_the_manuals_tables(site):
     address = f"127.0.0.1:{free_port()}"
-    sandbox = site.spawn("sandbox", "nohup", LEASH, "sandbox", "box", "--address", address,
+    sandbox = site.spawn("sandbox", "nohup", LEASH, *SANDBOX, "box", "--address", address,
                          "--model", Kserve(steady(0.5)).url)
     assert wait_for(lambda: "--check" in site.said("sandbox"), 60)
     sandbox.send_signal(signal.SIGHUP)
@@ -126,7 +129,7 @@ def test_a_name_that_means_loopback_only_here_is_refused(make_site):
     isolate(mounts=True)
     site = make_site(relays=0)
     run("mount", "--bind", site.write("hosts", "127.0.1.1 gpu-box\n"), "/etc/hosts")
-    sandbox = site.spawn("sandbox", LEASH, "sandbox", "box", "--address", f"gpu-box:{free_port()}",
+    sandbox = site.spawn("sandbox", LEASH, *SANDBOX, "box", "--address", f"gpu-box:{free_port()}",
                          "--model", Kserve(steady(0.5)).url)
     assert sandbox.wait(20) == 2 and "loopback" in site.said("sandbox")
     assert not (site.folder / "box").exists()
@@ -134,7 +137,7 @@ def test_a_name_that_means_loopback_only_here_is_refused(make_site):
 
 def test_bad_input_is_refused_with_its_mend(site):
     def refusal(*words):
-        done = site.leash("sandbox", *words, "--address", f"127.0.0.1:{taken.getsockname()[1]}",
+        done = site.leash(*SANDBOX, *words, "--address", f"127.0.0.1:{taken.getsockname()[1]}",
                           "--model", Kserve(steady(0.5)).url)
         assert done.returncode == 2
         return done.stderr
@@ -146,3 +149,4 @@ def test_bad_input_is_refused_with_its_mend(site):
     assert set(site.folder.iterdir()) == before
     assert "server.toml:" in refusal("box", "--set", "server.slotz=2")
     assert "--address" in refusal("box")
+    assert "model.output.kind" in site.leash("sandbox", "box").stderr

@@ -46,7 +46,7 @@ def replay(site, url, model, *logs):
 
 @pytest.mark.parametrize("kind", ["velocities", "waypoints"])
 def test_a_model_equals_its_own_log_and_another_stands_out(site, kind):
-    model = EVERY_INPUT + f'output.kind = "{kind}"\n'
+    model = EVERY_INPUT + f'output.kind = "{kind}"\noutput.step_ms = 100\n'
     own, slower, wild = (Kserve(fussy(scale, kind == "waypoints"), version=str(scale))
                          for scale in (1, 0.5, 9))
     site.server(own.url, model, slots=2)

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from rig import NUMBERED, SMALL, Kserve, metrics, now, slow, steady, wait_for
+from rig import NUMBERED, SMALL, SMALL_WAYPOINTS, Kserve, metrics, now, slow, steady, wait_for
 
 
 def cruises(robot, speed):
@@ -65,10 +65,10 @@ def test_a_path_that_is_over_before_its_answer_arrives_leads_to_its_end(site):
         left = max(0, 0.15 - inputs["observation/state"][0])
         return {"actions": [[min(0.05 * step, left), 0] for step in range(1, 21)]}
 
-    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n')
+    site.server(Kserve(policy).url, SMALL_WAYPOINTS)
     robot = site.robot()
     assert wait_for(lambda: robot.metres() > 0.03, 10)
-    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=6)
+    site.server(Kserve(policy).url, SMALL_WAYPOINTS, slots=6)
     assert wait_for(lambda: robot.metres() > 0.125, 25)
     time.sleep(2)
     assert robot.metres() < 0.18
@@ -84,7 +84,7 @@ def test_a_quick_models_short_path_leads_to_a_goal_behind_the_robot(site, takes_
         return {"actions": np.stack([path.real, path.imag], 1)}
 
     goal = -0.1
-    site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n', slots=5)
+    site.server(Kserve(policy).url, SMALL_WAYPOINTS, slots=5)
     robot = site.robot()
     assert wait_for(lambda: any(tick[2] for tick in robot.ticks()), 30)
     time.sleep(15)  # Given longer, a robot that only creeps round arrives too.
@@ -114,7 +114,7 @@ def straight_to(*goals):
         ahead = (goals[int(number) - 1] - complex(x, y)) * np.exp(-1j * yaw)
         path = ahead / abs(ahead) * np.minimum(np.arange(1, 9) * 0.125, abs(ahead))
         return {"actions": np.stack([path.real, path.imag], 1)}
-    return Kserve(policy).url, SMALL + NUMBERED + 'output = { kind = "waypoints", step_ms = 250 }'
+    return Kserve(policy).url, SMALL_WAYPOINTS.replace("100", "250") + NUMBERED
 
 
 def test_a_steered_base_drives_round_to_waypoints_that_lead_behind_it(site):
@@ -148,7 +148,7 @@ def round_a_tight_circle(site, version="nav-7"):
         path = (out / abs(out) * radius * np.exp(0.4j * times / 1.5) - out) * np.exp(-1j * yaw)
         return {"actions": np.stack([path.real, path.imag], 1) + random.normal(0, 0.005, (8, 2))}
 
-    site.server(Kserve(policy, version).url, SMALL + 'output.kind = "waypoints"\n', slots=4)
+    site.server(Kserve(policy, version).url, SMALL_WAYPOINTS, slots=4)
     return places
 
 

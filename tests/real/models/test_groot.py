@@ -10,7 +10,7 @@ KEYS = {"video": ["ego_view"], "state": ["number"], "language": ["annotation.hum
 MODEL = """image = { name = ["video", "ego_view"], width = 32, height = 24 }
 state = { name = ["state", "number"], columns = [5] }
 instruction.name = ["language", "annotation.human.task"]
-output = { name = "navigate_command", columns = [0, 2] }
+output = { name = "navigate_command", kind = "velocities", columns = [0, 2], step_ms = 100 }
 """
 STOCK = MODEL + 'cannot_name = ["version"]\nversion = "groot-7"\n'
 NPY = 'tensors = "npy"\n'

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from rig import LEASH, free_port, get, isolate, run, wait_for
+from rig import LEASH, SMALL, free_port, get, isolate, run, wait_for
 
 
 def test_a_folder_for_logs_needs_a_name(site):
@@ -43,7 +43,7 @@ def test_a_config_that_only_a_library_robot_takes_is_shown(site):
 
 
 @pytest.mark.parametrize("role, notes, rest", [
-    ("server", "leash-server", '[model]\nurl = "ws://127.0.0.1:1"'),
+    ("server", "leash-server", f'[model]\nurl = "ws://127.0.0.1:1"\n{SMALL}'),
     ("robot", "leash-robot.restraints",
      'hardware = "pretend"\n[log]\nfolder = "log"\nkeep_days = 1\n[ros]\nstop_topics = []\n'
      "[limits]\nbase_timeout_ms = 40")], ids=["server", "robot"])

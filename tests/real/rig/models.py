@@ -18,8 +18,10 @@ import zmq
 
 from .basics import free_port
 
-# Lines for a server's [model] table. With the second, the model sees each robot's number.
-SMALL = 'image = { width = 16, height = 16, fit = "stretch" }\n'
+# Lines for a server's [model] table. With the last, the model sees each robot's number.
+VELOCITIES = 'output.kind = "velocities"\noutput.step_ms = 100\n'
+SMALL = VELOCITIES + 'image = { width = 16, height = 16, fit = "stretch" }\n'
+SMALL_WAYPOINTS = SMALL.replace("velocities", "waypoints")
 NUMBERED = "state.columns = [0, 1, 2, 3, 4, 5]\n"
 TYPES = {
     "UINT8": "u1",

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .archive import Archive
 from .basics import BUILD, LEASH, ROOT, compile_cpp, free_port, get, need, run, wait_for
-from .models import SMALL
+from .models import SMALL, VELOCITIES
 from .network import Proxy
 from .robot import Robot
 from .seeds import seeded
@@ -99,6 +99,7 @@ class Site:
 
     def server_config(self, name, url, model=SMALL, slots=1, top=""):
         self.issue(name, "server")
+        model = VELOCITIES * ("step_ms" not in model) + model
         return self.write(f"{name}.toml",
                           f'key = "{name}.key"\nrelays = {json.dumps(self.dialled)}\n'
                           f'slots = {slots}\n{top}\n[model]\n'
