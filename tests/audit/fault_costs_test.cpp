@@ -95,6 +95,22 @@ TEST(SmallFaultCosts, AnEarlierFaultsPaceIsNotALaterOnesBaseline) {
   EXPECT_NEAR(report.faults.at(1).metres_lost.value_or(0), 38, 6);
 }
 
+TEST(SmallFaultCosts, ThePaceBeforeLeavesOutTheWarmUpAndOrdersThatHaveEnded) {
+  const auto pace_before = [](const std::string& times, const std::string& order) {
+    const std::string orders = order.empty() ? "" : "\norders = {" + order + "}";
+    return run_text(small(fault("kill", "pool", times)) + orders, Twins::kNone)
+        .spells.at(0)
+        .pace_before;
+  };
+  const std::string late = "at_s = 20, for_s = 3";
+  EXPECT_NEAR(pace_before(late, "at_s = 8, for_s = 10, verb = 'hold'").value_or(0), 1.9, 0.2);
+  EXPECT_NEAR(pace_before(late, "at_s = 8, for_s = 10, verb = 'limit', to = 0.2").value_or(0), 1.9,
+              0.2);
+  EXPECT_NEAR(pace_before(late, "at_s = 14, verb = 'limit', to = 0.2").value_or(0), 0.4, 0.05);
+  EXPECT_NEAR(pace_before("at_s = 6, for_s = 3", "").value_or(0), 1.9, 0.2);
+  EXPECT_FALSE(pace_before("at_s = 4, for_s = 3", ""));
+}
+
 TEST(SmallFaultCosts, ALastingFaultIsNotChargedForALaterOne) {
   const Report report = run_small(fault("clock_step", "pickers", "at_s = 6, by_ms = 10") +
                                   fault("kill", "pool", "at_s = 14"));

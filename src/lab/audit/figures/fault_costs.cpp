@@ -8,7 +8,11 @@
 namespace leash::audit {
 namespace {
 
-constexpr std::int64_t kSecondsBefore = 10;
+constexpr std::size_t kSecondsBefore = 10;
+// Robots have heard of an order or its lift by then, and have their new speed.
+constexpr Duration kOrderSettles = 2s;
+
+std::int64_t seconds_up(Duration at) { return std::chrono::ceil<std::chrono::seconds>(at).count(); }
 
 // `lapses` are in order and apart.
 Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
@@ -132,14 +136,37 @@ std::optional<double> FaultCosts::pace(std::int64_t from_s, std::int64_t to_s) c
   return ratio(um, 1e6) / static_cast<double>(to_s - from_s);
 }
 
+// A hold or limit that outlasts the spell is the state of things. Any other is left out.
+std::optional<double> FaultCosts::pace_before(const SpellMark& spell) const {
+  Duration from = std::max(spell.calm_from, scenario_.warmup);
+  std::vector<Span> restrained;
+  for (const lab::Order& order : scenario_.orders) {
+    if (order.verb != lab::Order::Verb::kHold && order.verb != lab::Order::Verb::kLimit) continue;
+    const FaultMark mark = mark_of(order, scenario_);
+    if (mark.at <= spell.at && mark.until >= spell.until) {
+      from = std::max(from, mark.at + kOrderSettles);
+    } else {
+      restrained.push_back({mark.at, mark.until + kOrderSettles});
+    }
+  }
+  std::int64_t um = 0;
+  std::size_t count = 0;
+  for (auto second = spell.at / 1s - 1; second >= seconds_up(from) && count < kSecondsBefore;
+       --second) {
+    const Span span{second * 1s, (second + 1) * 1s};
+    const auto overlaps = [&](Span other) { return span.within(other).length() > 0us; };
+    if (std::ranges::any_of(restrained, overlaps)) continue;
+    um += seconds_[second].progress_um;
+    ++count;
+  }
+  if (count == 0) return std::nullopt;
+  return ratio(um, 1e6) / static_cast<double>(count);
+}
+
 void FaultCosts::finish(Report& report) && {
-  const auto seconds_up = [](Duration at) {
-    return std::chrono::ceil<std::chrono::seconds>(at).count();
-  };
   for (SpellMark& spell : spells_) {
     const std::int64_t from_s = spell.at / 1s;
-    spell.pace_before =
-        pace(std::max(seconds_up(spell.calm_from), from_s - kSecondsBefore), from_s);
+    spell.pace_before = pace_before(spell);
     spell.pace_during = pace(from_s, std::max(seconds_up(spell.until), from_s + 1));
     for (std::size_t i = spell.first; i < spell.end; ++i) {
       charges_[i].mark.overlaps = spell.end - spell.first > 1;

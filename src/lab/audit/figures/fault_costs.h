@@ -35,6 +35,7 @@ class FaultCosts {
   void add_to_spells(lab::NodeIndex robot, Span lapse, const Charge* cause);
   // Over those of the run's whole seconds. None if there are none.
   [[nodiscard]] std::optional<double> pace(std::int64_t from_s, std::int64_t to_s) const;
+  [[nodiscard]] std::optional<double> pace_before(const SpellMark& spell) const;
 
   const lab::Scenario& scenario_;
   std::vector<Charge> charges_;  // In order of time.
