@@ -126,8 +126,8 @@ class BundlesTest : public testing::Test {
     now_ = end;
   }
 
-  // Sends a heartbeat and a frame every 250 ms, and gives the longest time that a frame took.
-  Duration drive(int frames) {
+  // Sends a heartbeat and a frame in each period, and gives the longest time that a frame took.
+  Duration drive(int frames, Duration period = 250ms) {
     for (Radio& radio : radios_) radio.frames = radio.marked = 0;
     echoes_ = 0;
     Duration longest{};
@@ -139,7 +139,7 @@ class BundlesTest : public testing::Test {
       robot_.channel->send(message);
       const Instant sent = now_;
       frames_came_.clear();
-      run_for(250ms);
+      run_for(period);
       EXPECT_LE(frames_came_.size(), 1);
       longest = std::max(longest, frames_came_.empty() ? 1h : frames_came_[0] - sent);
     }
@@ -169,7 +169,16 @@ TEST_F(BundlesTest, SmallMessagesComeOnceAndFewFramesGoByTheSlowerRadio) {
   EXPECT_EQ(drive(64), 3ms);
   EXPECT_EQ(echoes_, 64);
   EXPECT_EQ(wifi_.frames, 64);
-  EXPECT_EQ(cell_.frames, 4);
+  EXPECT_EQ(cell_.frames, 1);
+}
+
+// The manual allows 0.5 GB for eight hours, of which small messages take 0.4.
+TEST_F(BundlesTest, CopiesCostAMeteredRadioLittleHoweverManyFramesAreSent) {
+  start();
+  drive(15 * 600, 67ms);
+  EXPECT_EQ(wifi_.frames, 15 * 600);
+  EXPECT_GT(cell_.frames, 0);
+  EXPECT_LT(cell_.frames * 6 * 8 * 24'000, 50'000'000);
 }
 
 TEST_F(BundlesTest, ARadioThatGoesSilentDelaysOneFrameAndLosesNothing) {

@@ -9,6 +9,8 @@ namespace {
 constexpr double kClearlyQuicker = 0.75;
 constexpr Duration kLeastGain = 2ms;
 constexpr int kMessagesForACopy = 16;
+// Of a later route than the one in use. With 24 kB frames that is 50 MB in eight hours.
+constexpr Duration kMeteredCopyGap = 15s;
 constexpr Duration kUntimedPatience = 100ms;
 
 }  // namespace
@@ -27,7 +29,9 @@ bool RouteChoice::wants_copy(Instant now, std::size_t route) const {
   const Known& known = routes_[route];
   if (!known.usable || route == chosen()) return false;
   if (!known.has_missed()) {
-    return known.sent == Instant::min() || known.passed_over == kMessagesForACopy;
+    if (known.sent == Instant::min()) return true;
+    return known.passed_over == kMessagesForACopy &&
+           (route < chosen() || now >= known.sent + kMeteredCopyGap);
   }
   // A route that has missed gets only copies, once it is heard again.
   return known.heard > known.missed_at && now >= known.sent + known.copy_gap.wait();
