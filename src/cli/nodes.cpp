@@ -16,6 +16,7 @@
 #include "keys/keyring_notes.h"
 #include "models/models.h"
 #include "ops/node/endpoints.h"
+#include "server/lag_watch.h"
 
 namespace leash::cli {
 namespace {
@@ -100,9 +101,15 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_outlets(loop, host::kAnyPort));
   warn_of_cut_buffer(*socket);
-  const auto models = models::connect_each(config.model, config.options.slots, loop);
-  std::vector<server::Model*> gpus(models.size());
-  std::ranges::transform(models, gpus.begin(), &std::unique_ptr<server::Model>::get);
+  auto models = models::connect_each(config.model, config.options.slots, loop);
+  std::vector<server::Model*> gpus;
+  for (auto& model : models) {
+    const std::vector<std::string>& names = config.options.gpu_names;
+    const std::string which = names.empty() ? "" : names[gpus.size()] + ": ";
+    model = std::make_unique<server::LagWatch>(
+        std::move(model), [which](const std::string& warning) { host::warn(which + warning); });
+    gpus.push_back(model.get());
+  }
   host::OrderFile orders(io::notes_on(config.membership.key_file, ".orders"));
   server::Options options = config.options;
   options.orders = orders.open_copy(host::warn);
@@ -164,7 +171,7 @@ void add_server_command(CLI::App& app) {
   CLI::App& server = add_node_command(
       app, "server", "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
       host::read_server_config, serve, showing(host::read_server_config, check),
-      "Make one call to the model, explain any mismatch, and exit");
+      "Test and time the model, explain any mismatch, and exit");
   server.add_option("--image", preview->image, "Show the model's inputs and plan for this JPEG")
       ->needs("--check");
   server.add_option("--prompt", preview->prompt, "The instruction for that")->needs("--image");

@@ -93,9 +93,10 @@ class Triton : public testing::Test, protected AdapterRig {
       echo_.hold(mark == 504);
       return {http::int_to_status(mark), 11};
     }
-    const Tensors plan = echo_.service("").infer(call.tensors, {}).value();
+    const lab::Served plan = echo_.service("").infer(call.tensors, {});
+    if (!plan) return {http::status::internal_server_error, 11};
     const kserve::Body body = crossing_.pass(
-        call.tensors, kserve::pack(kserve::Direction::kReply, {call.id, "nav", "a", plan}));
+        call.tensors, kserve::pack(kserve::Direction::kReply, {call.id, "nav", "a", *plan}));
     http::response<http::string_body> response(http::status::ok, 11, body.bytes);
     response.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
     return response;

@@ -8,7 +8,9 @@
 #include "models/inputs/inputs.h"
 #include "models/models.h"
 #include "models/output.h"
+#include "models/remote/curve.h"
 #include "server/proof/batch_proof.h"
+#include "server/proof/lag_trial.h"
 
 namespace leash::models {
 namespace {
@@ -67,6 +69,49 @@ std::vector<wire::Observation> frames_of_other_tasks(const Config& config) {
     frames.back().set_instruction(instruction);
   }
   return frames;
+}
+
+Result<std::string> check_time(const Config& config, Caller& caller) {
+  // The frame's way to the model and the plan's way back need the rest of the budget.
+  constexpr Duration kSlowestOfUse = server::kLongestBudget - 25ms;
+  const Result<Duration> time = time_calls(config, caller, 1);
+  if (!time) {
+    return fmt::format("time     not known, since a made-up frame failed: {}\n",
+                       time.error().message);
+  }
+  if (*time < kSlowestOfUse) return fmt::format("time     {:.3g} ms for a frame\n", *time / 1.0ms);
+  return fail(
+      "the model takes {} ms for a frame, and cannot be used unless it takes under {}: a plan must "
+      "start within {} ms of its frame, whatever expire_after_ms is. Use a faster GPU, a smaller "
+      "model or picture, or fewer steps of denoising",
+      *time / 1ms, kSlowestOfUse / 1ms, server::kLongestBudget / 1ms);
+}
+
+// As a server does before it joins, and again with two instructions.
+Result<std::string> check_lag(const Config& config, Caller& caller, int width) {
+  using Verdict = server::LagTrial::Verdict;
+  std::array frames{sample_observation(config, 2), sample_observation(config, 5)};
+  const auto try_frames = [&]() -> Result<Verdict> {
+    server::LagTrial trial(width);
+    while (trial.verdict() == Verdict::kOpen) {
+      trial.take(TRY(caller.answer({&frames.at(trial.next()), 1}, config.warm_up_timeout)).front());
+    }
+    if (trial.verdict() == Verdict::kLags) return fail("{}", server::kLagsComplaint);
+    return trial.verdict();
+  };
+  Verdict verdict = TRY(try_frames());
+  if (!config.instruction.name.empty()) {
+    frames[1].set_instruction("stop and wait");
+    const Verdict with_tasks = TRY(try_frames());
+    if (verdict == Verdict::kAlike && with_tasks != Verdict::kUnknown) verdict = with_tasks;
+  }
+  if (verdict == Verdict::kExact) return "order    no answer depended on an earlier call\n";
+  if (verdict == Verdict::kRandom) {
+    return "order    its answers are random, and were not seen to depend on earlier calls. A seed "
+           "makes this test quicker and surer: see model.seed.name\n";
+  }
+  return "order    it is not known whether answers depend on earlier calls, since no two made-up "
+         "frames got different answers. A server tests that on real frames\n";
 }
 
 // As a server proves each size, but with made-up frames.
@@ -148,25 +193,23 @@ bool takes_only_json(Config config, const Tensors& inputs) {
   return reply && reply->outputs;
 }
 
-Result<std::string> call(const Config& config, Caller& caller, const Tensors& inputs) {
-  const Instant start = io::system_clock().now();
+Result<std::string> call(const Config& config, Client& client, Caller& caller,
+                         const Tensors& inputs) {
   const Result<Caller::WarmUp> warm = caller.warm_up();
-  const Duration took = io::system_clock().now() - start;
   if (!warm && !caller.was_answered() && takes_only_json(config, inputs)) {
     return fail(R"({}
 It answers the same call in JSON: set model.tensors = "json")",
                 warm.error().message);
   }
   if (!warm) return tl::unexpected(warm.error());
-  return could_drive(config, warm->output)
-      .and_then([&] { return check_batch(config, caller); })
-      .map([&](const std::string& batch) {
-        return fmt::format("{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
-                           list("output", warm->outputs), summarise(warm->output),
-                           list_named(warm->output),
-                           tell_echoes(config, caller) + tell_load(warm->output.version()), batch,
-                           to_seconds(took) * 1000, notes_on(warm->output));
-      });
+  TRY(could_drive(config, warm->output));
+  std::string told = list("input", inputs) + list("output", warm->outputs) +
+                     summarise(warm->output) + list_named(warm->output) +
+                     tell_echoes(config, caller) + tell_load(warm->output.version());
+  told += TRY(check_time(config, caller));
+  told += TRY(check_lag(config, caller, client.replica().width));
+  told += TRY(check_batch(config, caller));
+  return told + notes_on(warm->output);
 }
 
 }  // namespace
@@ -179,7 +222,7 @@ Result<std::string> check(const Config& config, const Preview& wanted) {
   if (!inputs) return tl::unexpected(inputs.error());
   TRY(client->probe());
   const Result<std::string> lacking = client->compare_with_declared(*inputs);
-  const Result<std::string> told = lacking ? call(config, caller, *inputs) : lacking;
+  const Result<std::string> told = lacking ? call(config, *client, caller, *inputs) : lacking;
   if (!told) {
     return fail("{}{}\n{}", caller.was_answered() ? "" : lacking.value_or(""), told.error().message,
                 list("input", *inputs));

@@ -1,0 +1,241 @@
+#include "server/lag_watch.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/random.h"
+
+namespace leash::server {
+namespace {
+
+constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
+constexpr int kCallsPerRepeat = 400;
+constexpr int kMostCredit = 3 * kCallsPerRepeat;
+// Made-up frames all have one task, so the first changes of task are repeated too. They lie apart,
+// or the model would pass for a slow one.
+constexpr int kNewTaskRepeats = 3;
+constexpr int kCallsBetweenNewTasks = 8;
+constexpr std::size_t kMostSeen = 32;
+// Of a model that is known to vary.
+constexpr int kMostDoubtOfRandom = 3;
+// However often a random model is tried, that takes 1% of its calls at most.
+constexpr int kCreditPerTrialCall = 100;
+
+tl::unexpected<Failure> in_doubt() {
+  return tl::unexpected(Failure({"the model gave one frame two different answers"}));
+}
+
+}  // namespace
+
+void LagWatch::open(Instant now, ModelListener& listener) {
+  listener_ = &listener;
+  model_->open(now, *this);
+}
+
+void LagWatch::start(Instant now, const ModelCall& call) {
+  Call& kept = calls_[call.id] = {.budget = call.budget};
+  for (const ModelRow& row : call.trial ? std::span<const ModelRow>() : call.rows) {
+    const wire::Observation& frame = row.observation;
+    kept.rows.push_back(
+        {row.whose(), stable_hash(frame.instruction(), frame.goal_digest()),
+         call.rows.size() == 1 ? std::make_shared<wire::Observation>(frame) : nullptr});
+  }
+  model_->start(now, call);
+}
+
+void LagWatch::cancel(Instant now, CallId call) {
+  if (const auto kept = calls_.find(call); kept != calls_.end() && !kept->second.is_repeat) {
+    kept->second.is_cancelled = true;
+    model_->cancel(now, call);
+  }
+}
+
+bool LagWatch::start_check(Instant now, CallId call) {
+  if (!model_->start_check(now, call)) return false;
+  calls_[call] = {};
+  return true;
+}
+
+void LagWatch::on_model_ready(Instant now, const std::string& version) {
+  const bool was_lost = !std::exchange(version_, version);
+  if (has_joined_) return listener_->on_model_ready(now, version);
+  is_newcomer_ = true;
+  if (!trial_ || (was_lost && version != trial_->version() && !trial_->version().empty())) {
+    trial_.emplace(model_->stated_width());
+  }
+  if (!is_accused_) {
+    // The adapter adds no spaces to these two's instructions.
+    frames_ = {std::make_shared<wire::Observation>(make_up_frame(2).value_or(wire::Observation())),
+               std::make_shared<wire::Observation>(make_up_frame(5).value_or(wire::Observation()))};
+  }
+  go_on_with_trial(now);
+}
+
+void LagWatch::on_model_lost(Instant now) {
+  version_.reset();
+  if (std::exchange(has_joined_, false)) listener_->on_model_lost(now);
+}
+
+void LagWatch::on_model_replied(Instant at, CallId id) {
+  if (id != kLagTrialCall && !calls_.at(id).is_repeat) listener_->on_model_replied(at, id);
+}
+
+void LagWatch::ask(Instant now, CallId id, const Frame& frame, Duration budget) {
+  const ModelRow row{.observation = *frame};
+  model_->start(now, {.id = id, .rows = {&row, 1}, .budget = budget, .trial = true});
+}
+
+// No other call may come between a trial's.
+void LagWatch::go_on_with_trial(Instant now) {
+  if (!trial_ || !version_ || !calls_.empty()) return;
+  if (trial_->verdict() != LagTrial::Verdict::kOpen) return end_trial(now);
+  calls_[kLagTrialCall] = {};
+  ask(now, kLagTrialCall, frames_.at(trial_->next()), kTrialBudget);
+}
+
+void LagWatch::end_trial(Instant now) {
+  const LagTrial trial = *std::exchange(trial_, std::nullopt);
+  if (trial.verdict() == LagTrial::Verdict::kLags) {
+    is_accused_ = true;
+    return warn_(fmt::format("{}. It is out of service until it is restarted", kLagsComplaint));
+  }
+  const bool is_random = trial.verdict() == LagTrial::Verdict::kRandom;
+  const bool was_accused = !is_newcomer_;
+  is_accused_ = false;
+  if (was_accused) {
+    warn_("no trial showed the model's answers to depend on earlier calls, so it serves again");
+  }
+  likeness_ = trial.likeness();
+  seen_.clear();
+  doubt_ = 0;
+  most_doubt_ = is_random || was_accused ? kMostDoubtOfRandom : 0;
+  credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit - kCallsPerRepeat;
+  new_tasks_to_repeat_ = was_accused ? 0 : kNewTaskRepeats;
+  calls_until_new_task_ = 0;
+  join(now);
+}
+
+void LagWatch::join(Instant now) {
+  is_newcomer_ = false;
+  has_joined_ = true;
+  listener_->on_model_ready(now, *version_);
+}
+
+void LagWatch::on_model_done(Instant now, CallId id, ModelOutputs outputs) {
+  Call call = std::move(calls_.extract(id).mapped());
+  if (id == kLagTrialCall) {
+    take_trial_answer(now, outputs.front());
+  } else if (call.is_repeat) {
+    end_repeat(now, outputs.front());
+  } else if (is_accused_) {
+    listener_->on_model_done(now, id, ModelOutputs(outputs.size(), in_doubt()));
+  } else {
+    end_call(now, id, std::move(call), std::move(outputs));
+  }
+  go_on_with_trial(now);
+}
+
+void LagWatch::take_trial_answer(Instant now, const RowOutput& output) {
+  const std::string load = output ? output->version().load() : "";
+  const bool has_passed = load == std::exchange(load_, load) && !load.empty() && !is_accused_;
+  if (!has_passed || trial_->calls() > 0 || !version_) return trial_->take(output);
+  // Only the way to the model was lost.
+  trial_.reset();
+  join(now);
+}
+
+void LagWatch::end_call(Instant now, CallId id, Call call, ModelOutputs outputs) {
+  credit_ = std::min(credit_ + 1, kMostCredit);
+  for (std::size_t place = 0; place < std::min(call.rows.size(), outputs.size()); ++place) {
+    Seen& row = call.rows[place];
+    row.answer = plan_in(outputs[place]);
+    if (row.answer.plan.empty() || row.robot.first.empty()) continue;
+    if (row.frame && has_joined_ && !call.is_cancelled &&
+        (held_.empty() ? is_worth_a_repeat(row) : doubt_ > 0 || looks_like_anothers(row))) {
+      listener_->on_model_replied(now, id);
+      held_.push_back({id, std::move(row), call.budget, std::move(outputs.front())});
+      if (held_.size() == 1) repeat(now);
+      return;
+    }
+    note(std::move(row));
+  }
+  listener_->on_model_done(now, id, std::move(outputs));
+}
+
+void LagWatch::note(Seen row) {
+  if (seen_.size() == kMostSeen) seen_.pop_back();
+  seen_.push_front(std::move(row));
+}
+
+// It takes the price from the credit.
+bool LagWatch::is_worth_a_repeat(const Seen& row) {
+  calls_until_new_task_ = std::max(0, calls_until_new_task_ - 1);
+  if (new_tasks_to_repeat_ > 0 && calls_until_new_task_ == 0 && !seen_.empty() &&
+      seen_.front().task != row.task) {
+    --new_tasks_to_repeat_;
+    calls_until_new_task_ = kCallsBetweenNewTasks;
+    return true;
+  }
+  const bool is_due = doubt_ > 0 || credit_ == kMostCredit ||
+                      (credit_ >= kCallsPerRepeat && looks_like_anothers(row));
+  if (is_due) credit_ -= kCallsPerRepeat;
+  return is_due;
+}
+
+// Its plan has jumped, though its task is the same, to one that another robot has just had.
+bool LagWatch::looks_like_anothers(const Seen& row) const {
+  constexpr double kNearer = 3;
+  const auto own = std::ranges::find(seen_, row.robot, &Seen::robot);
+  if (own == seen_.end() || own->task != row.task) return false;
+  const double jump = likeness_.gap(row.answer, own->answer);
+  return jump > Likeness::kWrongGap && std::ranges::any_of(seen_, [&](const Seen& other) {
+           return other.robot != row.robot &&
+                  kNearer * likeness_.gap(row.answer, other.answer) < jump;
+         });
+}
+
+void LagWatch::repeat(Instant now) {
+  const Held& held = held_.front();
+  calls_[held.id] = {.is_repeat = true};
+  ask(now, held.id, held.row.frame, held.budget);
+}
+
+void LagWatch::end_repeat(Instant now, const RowOutput& again) {
+  const Held& first = held_.front();
+  const Answer second = plan_in(again);
+  bool differs = false;
+  // Another version may well answer otherwise.
+  if (!second.plan.empty() && again->version().name() == first.output->version().name()) {
+    differs = most_doubt_ == 0 ? likeness_.are_distinct(second, first.row.answer)
+                               : likeness_.judge(second, first.row.answer).has_value();
+    // Robots that take turns on several slots can put the same frame before it again. But they
+    // are all held by now, so nothing comes before one more repeat.
+    if (!differs && held_.size() > 1 && !std::exchange(repeats_again_, true)) return repeat(now);
+    doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
+    if (doubt_ > most_doubt_ && has_joined_) accuse(now, first.row);
+  }
+  repeats_again_ = false;
+  for (Held& held : std::exchange(held_, {})) {
+    if (!differs) note(std::move(held.row));
+    listener_->on_model_done(now, held.id, {differs ? in_doubt() : std::move(held.output)});
+  }
+}
+
+void LagWatch::accuse(Instant now, const Seen& row) {
+  // The trial needs a second frame whose answer differs, as another task's or robot's may.
+  const auto unlikeness = [&](const Seen& other) {
+    return std::tuple(other.frame != nullptr, other.task != row.task, other.robot != row.robot);
+  };
+  const auto other = std::ranges::max_element(seen_, {}, unlikeness);
+  frames_ = {row.frame, other != seen_.end() && other->frame ? other->frame : frames_[1]};
+  is_accused_ = true;
+  trial_.emplace(model_->stated_width());
+  warn_(
+      "the model gave one frame two different answers. It leaves the pool while a trial shows "
+      "whether its answers depend on earlier calls");
+  has_joined_ = false;
+  listener_->on_model_lost(now);
+}
+
+}  // namespace leash::server
