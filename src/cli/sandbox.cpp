@@ -286,7 +286,8 @@ void add_sandbox(CLI::App& app) {
   const auto flags = std::make_shared<SandboxFlags>();
   CLI::App& command = add_command(
       app, "sandbox", "Run a throwaway relay and server, with keys and configs for your robots",
-      "leash sandbox site --pretend --set server.model.image.width=96",
+      "leash sandbox site --pretend --set 'server.model.output.kind=\"velocities\"' --set "
+      "server.model.output.step_ms=100",
       [flags] { return run_sandbox(*flags); });
   command.add_option("FOLDER", flags->folder, "For the keys, configs and logs")->required();
   command.add_option("--model", flags->models, "Your model's URL; repeat it for each GPU of a pod")

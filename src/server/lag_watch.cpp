@@ -12,8 +12,8 @@ namespace {
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
 constexpr int kMostCredit = 3 * kCallsPerRepeat;
-// Made-up frames all have one task, so the first changes of task are repeated too. They lie apart,
-// or the model would pass for a slow one.
+// Made-up frames all have one task, so the first change of task is repeated too. If those frames
+// showed nothing, so many changes are.
 constexpr int kNewTaskRepeats = 3;
 constexpr int kCallsBetweenNewTasks = 8;
 constexpr std::size_t kMostSeen = 32;
@@ -34,7 +34,7 @@ void LagWatch::open(Instant now, ModelListener& listener) {
 }
 
 void LagWatch::start(Instant now, const ModelCall& call) {
-  Call& kept = calls_[call.id] = {.budget = call.budget};
+  Call& kept = calls_[call.id] = {.started = now, .budget = call.budget};
   for (const ModelRow& row : call.trial ? std::span<const ModelRow>() : call.rows) {
     const wire::Observation& frame = row.observation;
     kept.rows.push_back(
@@ -52,6 +52,12 @@ void LagWatch::cancel(Instant now, CallId call) {
 }
 
 bool LagWatch::start_check(Instant now, CallId call) {
+  if (due_ && held_.empty()) {
+    held_.push_back(*std::exchange(due_, std::nullopt));
+    held_.front().id = call;
+    repeat(now);
+    return true;
+  }
   if (!model_->start_check(now, call)) return false;
   calls_[call] = {};
   return true;
@@ -108,10 +114,11 @@ void LagWatch::end_trial(Instant now) {
   }
   likeness_ = trial.likeness();
   seen_.clear();
+  due_.reset();
   doubt_ = 0;
   most_doubt_ = is_random || was_accused ? kMostDoubtOfRandom : 0;
   credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit - kCallsPerRepeat;
-  new_tasks_to_repeat_ = was_accused ? 0 : kNewTaskRepeats;
+  new_tasks_to_repeat_ = trial.verdict() == LagTrial::Verdict::kExact ? 1 : kNewTaskRepeats;
   calls_until_new_task_ = 0;
   join(now);
 }
@@ -151,16 +158,23 @@ void LagWatch::end_call(Instant now, CallId id, Call call, ModelOutputs outputs)
     Seen& row = call.rows[place];
     row.answer = plan_in(outputs[place]);
     if (row.answer.plan.empty() || row.robot.first.empty()) continue;
-    if (row.frame && has_joined_ && !call.is_cancelled &&
-        (held_.empty() ? is_worth_a_repeat(row) : doubt_ > 0 || looks_like_anothers(row))) {
-      listener_->on_model_replied(now, id);
-      held_.push_back({id, std::move(row), call.budget, std::move(outputs.front())});
-      if (held_.size() == 1) repeat(now);
-      return;
+    if (row.frame && has_joined_ && !call.is_cancelled) {
+      const bool is_suspect = doubt_ > 0 || looks_like_anothers(row);
+      if (held_.empty() ? is_worth_a_repeat(row, is_suspect) : is_suspect) {
+        Held held{id, row, call.budget, outputs.front()};
+        if (is_suspect || 2 * (now - call.started) < call.budget) return hold(now, std::move(held));
+        due_ = std::move(held);
+      }
     }
     note(std::move(row));
   }
   listener_->on_model_done(now, id, std::move(outputs));
+}
+
+void LagWatch::hold(Instant now, Held held) {
+  listener_->on_model_replied(now, held.id);
+  held_.push_back(std::move(held));
+  if (held_.size() == 1) repeat(now);
 }
 
 void LagWatch::note(Seen row) {
@@ -169,7 +183,7 @@ void LagWatch::note(Seen row) {
 }
 
 // It takes the price from the credit.
-bool LagWatch::is_worth_a_repeat(const Seen& row) {
+bool LagWatch::is_worth_a_repeat(const Seen& row, bool is_suspect) {
   calls_until_new_task_ = std::max(0, calls_until_new_task_ - 1);
   if (new_tasks_to_repeat_ > 0 && calls_until_new_task_ == 0 && !seen_.empty() &&
       seen_.front().task != row.task) {
@@ -177,8 +191,8 @@ bool LagWatch::is_worth_a_repeat(const Seen& row) {
     calls_until_new_task_ = kCallsBetweenNewTasks;
     return true;
   }
-  const bool is_due = doubt_ > 0 || credit_ == kMostCredit ||
-                      (credit_ >= kCallsPerRepeat && looks_like_anothers(row));
+  const bool is_due =
+      doubt_ > 0 || credit_ == kMostCredit || (credit_ >= kCallsPerRepeat && is_suspect);
   if (is_due) credit_ -= kCallsPerRepeat;
   return is_due;
 }

@@ -48,6 +48,7 @@ class LagWatch final : public Model, private ModelListener {
   };
   struct Call {
     std::vector<Seen> rows;  // None, unless it is a real call.
+    Instant started;
     Duration budget{};
     bool is_cancelled = false;
     bool is_repeat = false;
@@ -71,8 +72,9 @@ class LagWatch final : public Model, private ModelListener {
   void end_trial(Instant now);
   void join(Instant now);
   void end_call(Instant now, CallId id, Call call, ModelOutputs outputs);
+  void hold(Instant now, Held held);
   void note(Seen row);
-  bool is_worth_a_repeat(const Seen& row);
+  bool is_worth_a_repeat(const Seen& row, bool is_suspect);
   [[nodiscard]] bool looks_like_anothers(const Seen& row) const;
   void repeat(Instant now);
   void end_repeat(Instant now, const RowOutput& again);
@@ -95,7 +97,8 @@ class LagWatch final : public Model, private ModelListener {
   int credit_ = 0;         // For repeats, in calls.
   int new_tasks_to_repeat_ = 0;
   int calls_until_new_task_ = 0;
-  std::vector<Held> held_;  // The frame of the first is with the model.
+  std::vector<Held> held_;   // The frame of the first is with the model.
+  std::optional<Held> due_;  // It had no time to wait, so its repeat takes an idle slot.
   bool repeats_again_ = false;
   int doubt_ = 0;  // Repeats that differed, less those that have agreed since.
   int most_doubt_ = 0;

@@ -132,16 +132,21 @@ class Fleet final : private ModelListener {
   Quirk quirk = lag(0);
   bool reads_state = true;
   int robots = 2;
+  int first_robot = 0;
   int slots = 1;
+  Duration budget = 450ms;  // Zero: no call leaves time for a second.
   std::string load = "first";
 
   std::vector<std::string> warnings;
   bool is_ready = false;
   int model_calls = 0;
+  int checks = 0;
   int answered = 0;
   int crossed = 0;  // Answers that move the robot that waits, or stop another.
 
  private:
+  static constexpr int kNobody = -1;
+
   struct Gpu final : Model {
     explicit Gpu(Fleet& its) : fleet(its) {}
     void open(Instant now, ModelListener& listener) override {
@@ -163,13 +168,18 @@ class Fleet final : private ModelListener {
   }
 
   void start() {
-    const int robot = static_cast<int>(++turn_ % robots);
+    if (const CallId check{~turn_}; watch_.start_check({}, check)) {
+      running_[check] = kNobody;
+      ++checks;
+      return;
+    }
+    const int robot = first_robot + static_cast<int>(++turn_ % robots);
     const std::string name = std::to_string(robot);
     const wire::Observation frame =
         frame_of(robot == 0 ? "wait" : "go", static_cast<float>(robot) + 1e-3F * turn_);
     const ModelRow row{.robot = name, .observation = frame};
     running_[CallId{turn_}] = robot;
-    watch_.start({}, {.id = CallId{turn_}, .rows = {&row, 1}});
+    watch_.start({}, {.id = CallId{turn_}, .rows = {&row, 1}, .budget = budget});
   }
 
   void infer(const ModelCall& call) {
@@ -187,7 +197,7 @@ class Fleet final : private ModelListener {
   void on_model_lost(Instant /*now*/) override { is_ready = false; }
   void on_model_done(Instant /*now*/, CallId call, ModelOutputs outputs) override {
     const int robot = running_.extract(call).mapped();
-    if (!outputs.front()) return;
+    if (robot == kNobody || !outputs.front()) return;
     ++answered;
     crossed += (outputs.front()->values(0) > 0.25) == (robot == 0);
   }
@@ -251,6 +261,20 @@ TEST(LagWatch, CatchesALagThatBeginsLaterBeforeAnyRobotGetsAnothersPlan) {
       }
     }
   }
+}
+
+TEST(LagWatch, CatchesTheLagOfASlowModelThatServesOneRobotAndHoldsUpNoAnswer) {
+  Fleet fleet;
+  fleet.robots = 1;
+  fleet.first_robot = 1;
+  fleet.budget = {};
+  fleet.open();
+  fleet.work_for(1000);
+  EXPECT_EQ(fleet.checks, 2);
+  EXPECT_GT(fleet.answered, 980);
+  fleet.quirk = lag(1);
+  fleet.work_for(1000);
+  EXPECT_THAT(fleet.warnings, Contains(HasSubstr("depends on the frames")));
 }
 
 TEST(LagWatch, CatchesANoisyModelThatBeginsToLag) {
