@@ -239,7 +239,8 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
 void LagWatch::accuse(Instant now, const Seen& row) {
   // The trial needs a second frame whose answer differs, as another task's or robot's may.
   const auto unlikeness = [&](const Seen& other) {
-    return std::tuple(other.frame != nullptr, other.task != row.task, other.robot != row.robot);
+    return std::tuple(other.frame != nullptr && other.frame != row.frame, other.task != row.task,
+                      other.robot != row.robot, likeness_.gap(other.answer, row.answer));
   };
   const auto other = std::ranges::max_element(seen_, {}, unlikeness);
   frames_ = {row.frame, other != seen_.end() && other->frame ? other->frame : frames_[1]};
