@@ -11,7 +11,7 @@ namespace {
 
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
-constexpr int kMostCredit = 3 * kCallsPerRepeat;
+constexpr int kMostCredit = 2 * kCallsPerRepeat;
 // Made-up frames all have one task, so the first change of task is repeated too. If those frames
 // showed nothing, so many changes are.
 constexpr int kNewTaskRepeats = 3;
