@@ -1,0 +1,56 @@
+# Models whose answers depend on earlier calls
+
+Area: models. Status: current.
+
+**Problem.** A policy copied its output buffer before the GPU had finished, so each call returned the last call's answer. `leash.serve` put the right
+request's name on it. With single calls nothing compared answers, and a robot that was told to wait drove 10 m in 20 s. A history, a smoothing
+filter, or a buffer for each thread does the same by other lags. The hard part is that a lag and a policy that samples look alike: both give one frame two answers.
+
+## The trial
+
+| option | verdict |
+| --- | --- |
+| Send a few frames in two orders, and refuse if answers differ | Refuses each policy that samples with no seed, which openpi's and GR00T's own do. Kept as the first stage: an exact model passes in 8 calls. |
+| Learn the noise from repeats, as the proof of batches does | A lag passes for noise. |
+| Regress each answer on the frames 1 to 8 calls back, in a random order | Not built. By my reckoning, a model that takes one of several old buffers explains only a seventh of its variance so, and would pass. |
+| Long runs of each frame. Count how often a run's first answer is nearer to the other frame's than its last three all are | Chosen. |
+
+By chance that happens in a quarter of the runs at most, whatever the noise is. So a sequential test of 0.25 against 0.9 refuses at most one sound model in a million.
+A model that samples passes in about 60 calls, and one that lags is refused after about 150. A run is judged against the next run's end, and not the last one's, or a model that only
+drifts would always lean. Runs vary in length, or replicas that take turns could. In the tests, lags of 1 to 8, a 1% smoothing and a draw among four old buffers were always refused. Six sound kinds were refused 0 times in 1,800.
+
+## In service
+
+A race may begin only under load. Repeating every call halves the pool, so one call in 400 is repeated, and the credit goes first to an answer that has jumped to
+another robot's plan. That is what the first wrong answer of a lag looks like. The test has 2 to 12 robots, lags of 1 to 4, and one or four slots.
+
+| attempt | answers that crossed, in the worst of 288 cases |
+| --- | --- |
+| Repeat the one suspect frame | 1,116. Two robots on four slots put the same robot's frame before the repeat, which then agreed. |
+| And compare an exact model's answers exactly | 1,112 |
+| And repeat all suspects at once | 1,912. Repeats in the same order replay the same lag. |
+| Hold all suspects, so that their slots stand still, and repeat the first twice. Chosen | 0 |
+
+A known made-up frame in place of the repeat would go stale at each reload, and take each server out of the pool in a rollout.
+
+## What it costs
+
+The check wraps a real model, and the simulator's fake one runs without it. [This patch](paths/lag-watch-in-simulator.patch), on the commit that added this note, wraps that one too if `WATCH` is set.
+These are metres in means of seeds 821 to 823.
+
+| scenario | without | with | change |
+| --- | --- | --- | --- |
+| `empty`, after 40 s of warm-up | 6,095 | 6,102 | +0.1% |
+| `strict-board`, likewise | 2,525 | 2,516 | -0.4% |
+| `batching` | 22,230 | 22,105 | -0.6% |
+| `uneven` | 8,279 | 8,100 | -2.2% |
+
+A 350 ms model joins 2.8 s later. With the usual 10 s of warm-up that alone costs `empty` 2.7% and `strict-board` 2.3%, on one seed. It is probably most of `uneven`'s loss too, where 50 servers also restart.
+
+My first guess was that a repeat costs one call. With a slow model, an answer that waits for its repeat comes too late, so it costs two, and the relay sees a slow server.
+Three such waits at the start and credit for two more lost 5 to 6% on the three scenarios of a 350 ms model, with the later start. Now only a suspect answer waits if time is short. Other repeats take an idle slot afterwards, and a server starts with credit for one.
+
+## What is left
+
+[The manual](../docs/models.md#a-model-must-not-remember-earlier-calls) lists what can pass. The worst is a race that strikes few calls: the trial then mostly clears the model.
+Only the server's log gives the reason for a refusal. Status shows a server with no model.
