@@ -47,7 +47,7 @@ A robot with one interface pays only for the [trial of marks](hostile-middles.md
 
 ## Copies by the clock
 
-A copy of one frame in 16 made eight hours on a 350 ms model cost the modem 1.1 GB, where the manual allows 0.5. Small messages are 0.4 of that, so copies may take
+A copy of one frame in 16 made eight hours on a 350 ms model cost the modem 1.1 GB, where the manual allows 0.5. Small messages are nearly 0.4 of that, so copies may take
 one frame in 8 s at most. A later interface now gets one every 15 s. An earlier one still gets one in 16, so that frames soon return to it.
 Copying more often while the modem is nearly the quicker would break the allowance at just such sites. Simulated for 30 s, in means of seeds 811 to 813:
 
@@ -58,7 +58,7 @@ Copying more often while the modem is nearly the quicker would break the allowan
 | `batching-38`, with both radios | one in 16 | 10,870 | 3.4 |
 | | every 15 s | 10,794 | 3.6 |
 
-The last two differ by less than their seeds do.
+The last two differ by less than their seeds do. With real processes on a 350 ms model, 30 s of the modem now come to 0.41 GB for eight hours.
 
 ## What is left
 

@@ -175,8 +175,8 @@ class Fleet final : private ModelListener {
     }
     const int robot = first_robot + static_cast<int>(++turn_ % robots);
     const std::string name = std::to_string(robot);
-    const wire::Observation frame =
-        frame_of(robot == 0 ? "wait" : "go", static_cast<float>(robot) + 1e-3F * turn_);
+    const wire::Observation frame = frame_of(
+        robot == 0 ? "wait" : "go", static_cast<float>(robot) + 1e-3F * static_cast<float>(turn_));
     const ModelRow row{.robot = name, .observation = frame};
     running_[CallId{turn_}] = robot;
     watch_.start({}, {.id = CallId{turn_}, .rows = {&row, 1}, .budget = budget});

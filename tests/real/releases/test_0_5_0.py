@@ -163,7 +163,7 @@ def test_a_fleet_managers_pause_and_messages_are_remembered(make_site):
     site = make_site()
     restore(site, "vda5050-restraints", "robot-1.log")
     manager = FleetManager(site)
-    robot = site.robot(task="", top="pose_on_map = true", rest=manager.table())
+    robot = site.robot(task="", rest=manager.table())
     assert manager.state()["paused"]
     manager.act("stopPause")
     robot.exit()
