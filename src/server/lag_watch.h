@@ -36,6 +36,7 @@ class LagWatch final : public Model, private ModelListener {
   [[nodiscard]] TaskInputs task_inputs() const override { return model_->task_inputs(); }
   [[nodiscard]] Sensors sensors() const override { return model_->sensors(); }
   [[nodiscard]] int stated_width() override { return model_->stated_width(); }
+  [[nodiscard]] Duration lead() const override { return model_->lead(); }
 
  private:
   using Frame = std::shared_ptr<const wire::Observation>;
