@@ -136,6 +136,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [GR00T's adapter, and what each adapter costs](groot.md) | current |
 | [Letting the server find out what its model can do](measuring-models.md) | current |
 | [Models say what they are](model-identity.md) | current |
+| [Models whose answers depend on earlier calls](lagging-models.md) | current |
 | [Steering by waypoints that come late](waypoints.md) | current |
 | [Telling a model what is running](committed-steps.md) | current |
 | [Model calls: whose answer, which version, which row](model-calls.md) | replaced by [model-identity.md](model-identity.md) |

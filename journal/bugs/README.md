@@ -500,9 +500,11 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
 | [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
+| [A model that lagged by one call drove robots on each other's plans](lagging-model-crosses-plans.md) | fixed |
 | [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
 | [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
 | [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
+| [A model's numbers were read by a guess](output-read-by-a-guess.md) | fixed |
 | [A pod of the Kubernetes manifest never became ready](manifest-pod-is-never-ready.md) | fixed |
 | [A policy's cancellation ended `leash.serve`](cancelled-call-ends-served-model.md) | fixed |
 | [A proxy that crosses the replies of a model with no echo is not seen](crossed-replies-with-no-echo.md) | fixed |
@@ -557,11 +559,13 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Some reported versions were logged as another](version-misread.md) | fixed |
 | [Sound models and robots were blamed or turned away](false-words-about-models.md) | fixed |
 | [Tasks that a model ended at their first frame were missing from status](task-done-at-once-is-not-counted.md) | fixed |
+| [The checks of batches took two sites' robots of one name for one](namesakes-share-batch-checks.md) | fixed |
 | [Under a speed limit, a model was told steps that the robot did not drive](committed-steps-ignore-speed-limit.md) | fixed |
 | [With `batch = true`, a `batched` policy got two dimensions for the rows](batch-key-doubles-served-dimension.md) | fixed |
 | [With a 350 ms model, a waypoint path of 15 cm never drives](short-path-never-drives.md) | fixed |
 | [With a quick waypoint model and a long expiry, a robot weaved for ever](waypoints-weave-on-a-line.md) | fixed |
 | [`--check` named no mend for a GR00T policy that needs past frames](groot-views-have-no-history.md) | fixed |
+| [`--check` passed a model of 1.5 s, and timed a cache](check-passes-slow-or-cached-model.md) | fixed |
 | [`done` beside a plan of no steps never ended the task](done-without-steps-ignored.md) | fixed |
 | [`done` beside an empty list of steps ended no task](done-beside-empty-list-is-refused.md) | fixed |
 | [`leash.serve` lost a row's `done`](done-lost-in-a-served-batch.md) | fixed |
@@ -576,6 +580,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A large frame or goal image never arrives](large-image-never-arrives.md) | fixed |
 | [A line that lost 0.1% of its packets often got no parity](light-loss-gets-no-parity.md) | fixed |
 | [A lone relay's restart cost up to 2.19 s](lone-relay-restart.md) | fixed |
+| [A metered modem carried twice what the manual allows](modem-uses-twice-its-allowance.md) | fixed |
 | [A name look-up aborted a robot that could start no thread](name-lookup-aborts-robot.md) | fixed |
 | [A name lookup of over 1.3 s meant no link, ever, and no message](slow-name-lookup.md) | fixed |
 | [A relay whose port was blocked passed for well](new-port-hides-cut-off-relay.md) | fixed |
@@ -831,6 +836,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Retiring a relay stood a site whose server listed the relays by one DNS name](stale-dns-address-stands-site.md) | fixed |
 | [Some refused replacements left the robot on its old task](refused-replacement-drives-on.md) | fixed |
 | [Status did not give the id of another cluster's model order](foreign-model-order-is-not-shown.md) | fixed |
+| [The README's robot drove through an area's hold after a restart](readme-robot-drives-through-hold.md) | fixed |
 | [The ROS tests allowed five times the default lag](ros-tests-eased-lag.md) | fixed |
 | [The battery's state never lapsed, and was all or nothing](dead-battery-node-reads-charging.md) | fixed |
 | [The bridge did not start on a Cyclone that was linked as Ubuntu links it](bridge-needs-cyclones-linking.md) | fixed |
@@ -990,6 +996,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A driving robot behind an unseen relay was called silent](unseen-relays-robot-called-dead.md) | fixed |
 | [A failover reset a local stop's age](failover-resets-stop-age.md) | fixed |
 | [A fault became a warning when a halted robot died](death-of-halted-robot-ends-fault.md) | fixed |
+| [A fault seemed to speed the fleet up](pace-before-counts-holds.md) | fixed |
 | [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
 | [A longer route was called a thin line](longer-route-called-thin-line.md) | fixed |
 | [A lost robot was shown where it had been, or at the origin, and the page could not find it](lost-position-is-given-as-fresh.md) | fixed |
