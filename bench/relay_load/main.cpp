@@ -116,9 +116,9 @@ Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::s
               options.model};
   const auto key = [&](wire::Role role, std::size_t index) {
     if (options.hub && role == wire::Role::kRobot) {
-      const std::string site = fmt::format("c{}", index / 4);
+      const std::string site = fmt::format("c{}", index / kRobotsOfACustomer);
       return io::derive_key(cluster.estate.secrets.back(),
-                            {.name = fmt::format("{}/{}", site, index % 4), .site = site});
+                            {.name = fmt::format("{}/{}", site, index), .site = site});
     }
     return io::derive_key(cluster.keyring.secrets.back(),
                           {fmt::format("{}s:{}", io::to_string(role), index), role});

@@ -50,8 +50,8 @@ class Trips {
 // time from one node's send to another's arrival leaves out any wait for the load's own threads.
 class MeteredSocket final : public io::Socket {
  public:
-  MeteredSocket(io::Loop& loop, bool joins_bursts)
-      : fd_(io::bind_udp(io::parse_address("127.0.0.1:0").value()).value()),
+  MeteredSocket(io::Loop& loop, bool joins_bursts, const std::string& address = "127.0.0.1:0")
+      : fd_(io::bind_udp(io::parse_address(address).value()).value()),
         real_(io::adopt_udp(loop, fd_)),
         joins_bursts_(joins_bursts) {
     last_arrival();  // Turns stamping on.

@@ -11,6 +11,8 @@
 
 namespace leash::bench {
 
+inline constexpr std::size_t kRobotsOfACustomer = 4;
+
 struct ModelOptions {
   double median_ms = 350;
   int batch = 1;

@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kFramePeriod = 66'667us;
 constexpr Duration kTripTime = 30s;
 
+// Each customer has an address of its own.
+std::string address_of(const io::NodeKey& key, std::size_t index) {
+  const std::size_t site = key.claim.identity.site.empty() ? 0 : index / kRobotsOfACustomer;
+  return fmt::format("127.0.{}.{}:0", site / 250, 1 + site % 250);
+}
+
 class LoadRobot final : public wire::Node, private robot::PilotPorts {
  public:
   LoadRobot(Stage& stage, const io::NodeKey& key, std::size_t index)
@@ -26,7 +32,7 @@ class LoadRobot final : public wire::Node, private robot::PilotPorts {
                   BootId{index + 1},
                   {.expire_after = stage.expire_after},
                   {now_}},
-        socket_(stage.loop, stage.joins_bursts),
+        socket_(stage.loop, stage.joins_bursts, address_of(key, index)),
         network_(stage.loop, socket_, key, {}),
         guard_(settings_.limits, settings_.grid),
         robot_(now_, settings_, stage.relays, *this, network_, index) {

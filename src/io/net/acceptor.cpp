@@ -18,9 +18,15 @@ constexpr Rate kHellosFromOneHost{.interval = 250us, .burst = 8000};
 // 10 us, and a greeting and its proof 200 (journal/forward-secrecy.md).
 constexpr Rate kCookies{.interval = 100us, .burst = 16'000};
 constexpr Rate kGreetings{.interval = 2ms, .burst = 8000};
-// The rest of those are kept for hosts that ask for no more than a shop does.
-constexpr Rate kGreetingsOfAnyHost{.interval = kGreetings.interval, .burst = 6000};
-constexpr Rate kModest{.interval = 200ms, .burst = 200};
+// The last quarter of each is kept for hosts that ask for no more than a site of 500 robots does,
+// and that have been greeted only a few times since they last proved a key.
+constexpr Rate kModestHellos{.interval = 100ms, .burst = 1000};
+constexpr Rate kModestGreetings{.interval = 10s, .burst = 32};
+
+constexpr Rate for_host(Rate all, bool is_modest) {
+  if (!is_modest) all.burst -= all.burst / 4;
+  return all;
+}
 
 std::string why_it_failed(const Address& from, const std::optional<Claim>& claim,
                           const std::string& refusal) {
@@ -50,21 +56,14 @@ Acceptor::Acceptor(Endpoint& endpoint)
 
 void Acceptor::on_hello(const Address& from, std::string_view hello) {
   const Instant now = endpoint_.now();
-  Host& host = host_of(from);
-  const std::string_view shown = hello_cookie(hello);
-  if (host.hellos.empty(now, kHellosFromOneHost) ||
-      (shown.empty() && cookies_.empty(now, kCookies))) {
+  if (!may_answer(now, from, hello_cookie(hello))) {
     ++endpoint_.stats.refused_packets;
     return;
   }
   const auto known = by_address_.find(from);
   const std::string nonce(hello_nonce(hello));
-  const bool repeated = (known != by_address_.end() && known->second->nonce == nonce) ||
-                        finished_.contains(nonce + to_string(from));
-  const std::string cookie = cookie_for(from, now);
-  const bool has_cookie = shown.size() == cookie.size() &&
-                          CRYPTO_memcmp(shown.data(), cookie.data(), cookie.size()) == 0;
-  if (repeated || !may_answer(now, host, has_cookie)) {
+  if ((known != by_address_.end() && known->second->nonce == nonce) ||
+      finished_.contains(nonce + to_string(from))) {
     ++endpoint_.stats.refused_packets;
     return;
   }
@@ -73,7 +72,7 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
   if (endpoint_.is_hub()) listener_->announce(endpoint_.relay_keys()->estate.secrets.back());
   std::string reply;
   std::unique_ptr<Dtls> dtls;
-  if (listener_->take_hello(hello, cookie, reply)) dtls = std::move(listener_);
+  if (listener_->take_hello(hello, cookie_for(from, now), reply)) dtls = std::move(listener_);
   // A hello in fragments gets no greeting, and OpenSSL would keep room for the rest of it.
   if (kind_of(reply) == PacketKind::kGreeting) {
     const bool overlaps = take(from).has_value();
@@ -106,6 +105,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   std::string reply;
   if (handshake->dtls->take_proof(proof, key_for, reply)) {
     endpoint_.send(from.expedited_if(is_expedited(handshake->nonce)), reply);
+    host_of(from).modest_greetings = {};
     note_finished(handshake->nonce + to_string(from));
     return Session{std::move(handshake->dtls), from, claim->node(), *claim};
   }
@@ -128,11 +128,16 @@ Acceptor::Host& Acceptor::host_of(const Address& address) {
   return hosts_[std::hash<Address>()(network) % hosts_.size()];
 }
 
-bool Acceptor::may_answer(Instant now, Host& host, bool has_cookie) {
-  host.hellos.take(now, kHellosFromOneHost);
-  if (!has_cookie) return cookies_.try_take(now, kCookies);
-  return greetings_.try_take(
-      now, host.greetings.try_take(now, kModest) ? kGreetings : kGreetingsOfAnyHost);
+bool Acceptor::may_answer(Instant now, const Address& from, std::string_view cookie) {
+  Host& host = host_of(from);
+  const bool is_modest = host.modest_hellos.try_take(now, kModestHellos);
+  if (!host.hellos.try_take(now, kHellosFromOneHost)) return false;
+  if (cookie.size() != kCookieBytes ||
+      CRYPTO_memcmp(cookie.data(), cookie_for(from, now).data(), kCookieBytes) != 0) {
+    return cookies_.try_take(now, for_host(kCookies, is_modest));
+  }
+  const bool is_proved = host.modest_greetings.try_take(now, kModestGreetings);
+  return greetings_.try_take(now, for_host(kGreetings, is_modest && is_proved));
 }
 
 std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {

@@ -1,12 +1,12 @@
 // A relay's side of handshakes, in bounded time and memory whatever strangers send.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <list>
 #include <optional>
 #include <unordered_map>
 #include <unordered_set>
+#include <vector>
 
 #include "io/net/session.h"
 
@@ -34,12 +34,13 @@ class Acceptor {
 
   struct Host {
     TokenBucket hellos;
-    TokenBucket greetings;
+    TokenBucket modest_hellos;
+    TokenBucket modest_greetings;
   };
 
   [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
   Host& host_of(const Address& address);
-  bool may_answer(Instant now, Host& host, bool has_cookie);
+  bool may_answer(Instant now, const Address& from, std::string_view cookie);
   std::optional<Handshake> take(const Address& address);
   void note_finished(std::string handshake);
   void drop_oldest();
@@ -53,7 +54,7 @@ class Acceptor {
   // The last that succeeded, by nonce and address. A late copy of a hello must start no other.
   std::unordered_set<std::string> finished_;
   std::deque<std::string> finished_in_order_;
-  std::array<Host, 1024> hosts_;
+  std::vector<Host> hosts_ = std::vector<Host>(16'384);  // By a hash.
   TokenBucket cookies_;
   TokenBucket greetings_;
   Timer expiry_;
