@@ -19,6 +19,8 @@ class ConfigTest : public testing::Test {
  protected:
   ConfigTest() {
     EXPECT_TRUE(io::write_keyring(folder / "keyring.toml", keyring_));
+    EXPECT_TRUE(io::write_keyring(folder / "estate.toml",
+                                  {.secrets = {io::random_secret()}, .hubs = {"hub:7300"}}));
     issue("gpu-1", wire::Role::kServer);
     folder.write("model.key", "secret");
   }
