@@ -1,0 +1,50 @@
+# An order to 400 sites asks only those that have yet to take it
+
+Area: orders. Status: current.
+
+## The problem
+
+With 400 well sites, nine holds of ten exited with 5 after 10 s, and said of up to 42 sites that the hold had not arrived. Their robots were all held.
+The command sent 470 to 740 MB, where one request and one report for each relay is about 4 MB. It had three costs:
+
+- It sent the whole order to every relay each 50 ms, until all sites were settled at the same moment.
+- Each report made it judge all sites again, and each judgement copied the region's 400 names.
+- Its last check, for sites that the key lacks, compared every site's list with every site.
+
+One site out of reach also made `model` change nothing, even with `--force`. If each of 400 sites is away 1% of the time, a rollback then works 2% of the time.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Remember settled sites, and back off for each site | A sketch took 1.9 s and 21 to 28 MB, with five cores. Its back-off also slows the retries to a single site on a lossy path. |
+| **Remember settled sites, and space the rounds by the number that are left** | Chosen. A round takes 1 ms for each such site, from 50 to 400 ms. Up to 50 sites are asked as often as before, and no site needs a timer. |
+| A digest in place of the region's names in each report | Not built. The names are most of a report's bytes, so it is the next gain. It changes the wire. |
+
+## Figures
+
+400 real relays ran on loopback, on three cores of a busy machine. The idle relays alone took two cores, so every row is of a saturated rig. The changes were not timed one by one.
+
+| `hold --all --wait` | runs | exit | time | on the wire | sites named as missed |
+| --- | --- | --- | --- | --- | --- |
+| before, 800 robots, three shared cores | 1 | 5 | 10.5 s | 255 MB | 156 |
+| after, the same | 2 | 0 | 8.3 and 8.4 s | 39 and 40 MB | 0 |
+| after, no robot attached, the command on its own core | 2 | 0 | 1.1 and 1.3 s | 10 and 14 MB | 0 |
+| after, with the command held to about an eighth of a core | 2 | 5 | 10.9 and 11.6 s | 14 MB | 370 and 387 |
+
+In the second row the last robot took the hold after 7 s, and the command used 1.7 s of processor time. The aim of 2 s with robots is not yet shown: that needs cores for the relays.
+The last row is why a silent site now reads "NOT known to have arrived". Only a refusal shows that an order has not.
+In virtual time, 60 sites beside a silent one sent 6,060 reports before, and at most 240 now (`tests/relay/many_sites_test.cpp`).
+
+## A model while a site is away
+
+`model` first reads each site's orders, to outrank them and to check its servers. That reading now ends 1.5 s after the last site that answered, and the order goes to all sites.
+The clock ranks it above what a silent site may hold. If that clock was wrong, status shows the order as overridden there.
+
+Leaving the silent sites out of the second step would have kept the check of servers whole. But a site that was merely slow would then have missed a rollback.
+So such a site gets the order, and the command exits with 4 if the site proves to have no server of that version.
+
+## The full book
+
+A regional hold or limit has a warrant of 8 bytes for each site, so about 15 fill the book at 400 sites. Leaving the warrants out of later orders would make room,
+but shared servers could then not bring those orders to a site that missed them. One signature for each order would mend it. It is a [known issue](../docs/known-issues.md).
