@@ -24,7 +24,7 @@ class LoadServer final : public wire::Node, private server::Model {
         server_(stage.loop.clock().now(),
                 {key.claim.identity.name, stage.relays, stage.model.slots, stage.model.batch},
                 network_, *this, random_()) {
-    server_.on_model_ready(stage.loop.clock().now(), "load-1");
+    listener_->on_model_ready(stage.loop.clock().now(), "load-1");
     network_.drive(*this);
   }
 
@@ -54,7 +54,7 @@ class LoadServer final : public wire::Node, private server::Model {
     bool cancelled = false;
   };
 
-  void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
+  void open(Instant /*now*/, server::ModelListener& listener) override { listener_ = &listener; }
   void cancel(Instant now, server::CallId id) override {
     const auto found = std::ranges::find(calls_, id, [](auto& call) { return call.second.id; });
     if (found == calls_.end()) return;
@@ -105,13 +105,14 @@ class LoadServer final : public wire::Node, private server::Model {
       if (call.rows[i].trip != nullptr) call.rows[i].trip->left = wall;
       outputs[i] = std::move(output);
     }
-    server_.on_model_done(now, call.id, std::move(outputs));
+    listener_->on_model_done(now, call.id, std::move(outputs));
   }
 
   Stage& stage_;
   Random random_;
   MeteredSocket socket_;
   io::SecureNetwork network_;
+  server::ModelListener* listener_ = nullptr;
   server::Server server_;
   std::multimap<Instant, Call> calls_;
   WallTime freed_;
