@@ -16,7 +16,7 @@
 namespace leash::server {
 namespace {
 
-using Outcome = wire::Answer::Outcome;
+using Ending = wire::Answer::Outcome;
 using GpuState = GpuView::State;
 
 // What the model makes of a picture.
@@ -91,7 +91,7 @@ class SiteRelay final : public rig::Puppet {
     send("pod", message);
   }
 
-  [[nodiscard]] int count(Outcome outcome) const {
+  [[nodiscard]] int count(Ending outcome) const {
     return static_cast<int>(std::ranges::count(answers, outcome, &wire::Answer::outcome));
   }
   // Of its frames, those that were answered when they were due.
