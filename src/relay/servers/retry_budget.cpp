@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kRetryShare = 0.03;
 constexpr double kSavedForS = 10;
+constexpr double kNearlyASlot = 0.25;  // Or the retries' own load would leave a last GPU none.
 constexpr double kLeastSavingsS = 1;
 constexpr Duration kPlaceKeptFor = 1500ms;  // Robots ask each second.
 
@@ -16,6 +17,11 @@ constexpr Duration kPlaceKeptFor = 1500ms;  // Robots ask each second.
 
 bool RetryBudget::has_spare_slot(const Tier& tier) {
   if (tier.is_short) return false;
+  if (tier.pods) {
+    return std::ranges::any_of(tier.members(), [&](const ServerLink* pod) {
+      return 2 * tier.retries + 1 <= (1 - pod->load()) * pod->slots() + kNearlyASlot;
+    });
+  }
   if (tier.needed == 0 && tier.lent() >= tier.slots()) return true;
   return 2 * tier.retries + 1 <= tier.lent() - tier.needed;
 }

@@ -35,7 +35,7 @@ Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, s
 void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
   const CallId id{++runs_made_};
   const Instant wanted_until = last_wanted(rows);
-  const Run& run = runs_[id] = {std::move(rows), is_copy, now, wanted_until};
+  const Run& run = runs_[id] = {.rows = std::move(rows), .is_copy = is_copy, .started = now, .cancel_at = wanted_until};
   std::vector<ModelRow> given;
   given.reserve(run.rows.size());
   for (const PodRow& row : run.rows) given.push_back(row.for_model());
@@ -106,7 +106,7 @@ int Gpu::free_slots(Instant now) const {
 }
 
 bool Gpu::is_rested(Instant now) const {
-  return ready_ && runs_.empty() && ended_ < now - kBetweenCopies;
+  return ready_ && runs_.empty() && copied_ < now - kBetweenCopies;
 }
 
 GpuView Gpu::view() const {
@@ -139,24 +139,23 @@ void Gpu::on_model_done(Instant now, CallId id, ModelOutputs outputs) {
   Run& run = ended.mapped();
   const Duration took = std::max<Duration>(now - run.started - model_.waited(), 0s);
   view_.worked += took;
-  ended_ = now;
+  if (run.is_copy) copied_ = now;
   if (!run.rows.empty()) judge(run, outputs);
   owner_.on_ended(now, *this, std::move(run), std::move(outputs), took);
 }
 
-// A call says nothing against the GPU if it was given up, or if its frames may be at fault.
-void Gpu::judge(const Run& run, const ModelOutputs& outputs) {
+// A call says nothing against the GPU if it was given up, or if its frame is known to be at fault.
+void Gpu::judge(Run& run, const ModelOutputs& outputs) {
   const auto is_good = [](const RowOutput& output) { return output && !is_garbled(*output); };
-  const auto is_fault = [](const RowOutput& output) {
-    return output
-               ? is_garbled(*output)
-               : output.error().kind == Failure::kFault || output.error().kind == Failure::kError;
+  const auto is_busy = [](const RowOutput& output) {
+    return !output && output.error().kind == Failure::kBusy;
   };
   const auto good = std::ranges::count_if(outputs, is_good);
+  run.gpu_is_sound = good > 0 || failures_ == 0;
   if (good > 0) {
     failures_ = 0;
-  } else if (run.cancel_at != kNever && !run.rows.front().seat.alone &&
-             std::ranges::all_of(outputs, is_fault)) {
+  } else if (run.cancel_at != kNever && !run.rows.front().doubted &&
+             !std::ranges::all_of(outputs, is_busy)) {
     failures_ = std::min(failures_ + 1, kFailuresInARow);
   }
   if (run.is_copy) return;

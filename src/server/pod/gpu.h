@@ -15,6 +15,7 @@ namespace leash::server {
 struct PodRow : Row {
   LinkId asker{};
   Seat seat;
+  bool doubted = false;  // Its robot's frames are known to fail, or to be slow.
 };
 
 class Gpu final : private ModelListener {
@@ -23,6 +24,7 @@ class Gpu final : private ModelListener {
   struct Run {
     std::vector<PodRow> rows;
     bool is_copy = false;  // It only shows how the GPU does, and its answers go nowhere.
+    bool gpu_is_sound = false;  // At its end: this call or the one before had a good answer.
     Instant started;
     Instant cancel_at = kNever;
   };
@@ -56,7 +58,7 @@ class Gpu final : private ModelListener {
   // Beside a pod whose usual call takes so long. Zero: unknown.
   [[nodiscard]] GpuView::State state(Instant now, Duration usual_call) const;
   [[nodiscard]] int free_slots(Instant now) const;
-  // It has rested for long enough since its last call to be given a copy.
+  // It is idle, and its last copy is long enough ago.
   [[nodiscard]] bool is_rested(Instant now) const;
   [[nodiscard]] const std::map<CallId, Run>& runs() const { return runs_; }
   [[nodiscard]] GpuView view() const;
@@ -69,7 +71,7 @@ class Gpu final : private ModelListener {
   void on_model_ready(Instant now, const std::string& named) override;
   void on_model_lost(Instant now) override;
   void on_model_done(Instant now, CallId id, ModelOutputs outputs) override;
-  void judge(const Run& run, const ModelOutputs& outputs);
+  void judge(Run& run, const ModelOutputs& outputs);
 
   Owner& owner_;
   MeasuredModel model_;
@@ -77,7 +79,7 @@ class Gpu final : private ModelListener {
   std::uint64_t runs_made_ = 0;
   bool ready_ = false;
   int failures_ = 0;  // Of calls, in a row.
-  Instant ended_ = Instant::min();
+  Instant copied_ = Instant::min();
   Instant offered_trial_ = Instant::min();
   Instant woken_ = Instant::min();
   GpuView view_;

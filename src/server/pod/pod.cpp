@@ -129,7 +129,8 @@ class Pod final : public Logic, private Gpu::Owner {
   void on_request(Instant now, Borrower& from, wire::Request& request) override {
     count_waits(now);
     Tab& tab = tabs_[from.link()];
-    const bool alone = request.slow_frame() || tab.suspects.goes_alone(now, request.robot());
+    const bool doubted = request.slow_frame() || tab.suspects.is_guilty(now, request.robot());
+    const bool alone = doubted || tab.suspects.goes_alone(now, request.robot());
     const auto planned = static_cast<int>(
         std::clamp<std::size_t>(alone ? 1 : request.planned_rows(), 1, rack_.usual().size()));
     const bool overdrawn = is_overdrawn(from, request);
@@ -146,9 +147,9 @@ class Pod final : public Logic, private Gpu::Owner {
                                alone, rack_.usual());
     const auto due = [](const PodRow& one) { return one.seat.due; };
     const PodRow& queued = *queue_.insert(std::ranges::upper_bound(queue_, seat.due, {}, due),
-                                          {std::move(*row), from.link(), seat});
+                                          {std::move(*row), from.link(), seat, doubted});
     for (Gpu& gpu : rack_.gpus()) {
-      if (!rack_.takes_rows(gpu) && !alone && gpu.is_rested(now))
+      if (!rack_.takes_rows(gpu) && !doubted && gpu.is_rested(now))
         gpu.start(now, {queued}, /*is_copy=*/true);
     }
     rack_.gpus().front().model().prepare(queued.observation);
@@ -259,16 +260,17 @@ class Pod final : public Logic, private Gpu::Owner {
     for (std::size_t i = 0; i < run.rows.size(); ++i) {
       const auto is_askers = [&](const PodRow& row) { return row.asker == run.rows[i].asker; };
       const bool is_last = std::ranges::none_of(std::span(run.rows).subspan(i + 1), is_askers);
-      answer(now, run.rows[i], std::move(outputs[i]), run.rows.size(), took, is_last);
+      answer(now, run, run.rows[i], std::move(outputs[i]), took, is_last);
     }
   }
 
   // The last answer to each relay speaks for the call. An offer in an earlier one would say that
   // the later rows had been lost.
-  void answer(Instant now, PodRow& row, RowOutput output, std::size_t rows, Duration took,
+  void answer(Instant now, const Gpu::Run& run, PodRow& row, RowOutput output, Duration took,
               bool is_last) {
+    const std::size_t rows = run.rows.size();
     if (const auto tab = tabs_.find(row.asker); tab != tabs_.end())
-      note_outcome(now, tab->second, row, output, rows, took);
+      note_outcome(now, tab->second, run, row, output, took);
     // The model's words may quote any row of the batch.
     if (!output && rows > 1) output.error().message = "the model failed on a batch that held it";
     wire::Envelope message;
@@ -287,10 +289,10 @@ class Pod final : public Logic, private Gpu::Owner {
   }
 
   // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
-  static void note_outcome(Instant now, Tab& tab, const PodRow& row, const RowOutput& output,
-                           std::size_t rows, Duration took) {
+  static void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row, const RowOutput& output, Duration took) {
+    const std::size_t rows = run.rows.size();
     const std::string& robot = row.answer.robot();
-    if (!output && output.error().kind == Failure::kRejected) {
+    if (!output && output.error().kind == Failure::kRejected && run.gpu_is_sound) {
       tab.suspects.on_rejected(now, robot);
       if (rows > 1) tab.meter.charge(took);
     } else if (now >= row.wanted_until) {

@@ -39,12 +39,17 @@ void Rack::survey(Instant now) {
   choose_version();
 }
 
-// Of two GPUs, the quicker is the usual one.
+// Of two GPUs, the quicker is the usual one. It takes as many rows as any, since relays sort pods
+// by that, and single GPUs often lose their proofs for a moment.
 void Rack::take_medians(Instant now) {
   std::vector<const MeasuredModel*> timed;
+  std::size_t rows = 1;
   for (const Gpu& gpu : gpus_) {
-    if (gpu.state(now, 0s) == GpuView::State::kServing && gpu.model().timed() > 0)
-      timed.push_back(&gpu.model());
+    const GpuView::State state = gpu.state(now, 0s);
+    const bool is_well = state == GpuView::State::kServing || state == GpuView::State::kHung;
+    if (!is_well || gpu.model().timed() == 0) continue;
+    timed.push_back(&gpu.model());
+    rows = std::max(rows, gpu.model().call_times().size());
   }
   if (timed.empty()) return;
   // Zero stands for no value.
@@ -59,7 +64,7 @@ void Rack::take_medians(Instant now) {
   using Each = const MeasuredModel&;
   timed_ = median([](Each model) { return model.timed(); });
   copies_ = median([](Each model) { return model.copies(); });
-  usual_.resize(-median([](Each model) { return -std::ssize(model.call_times()); }));
+  usual_.resize(rows);
   for (std::size_t i = 0; i < usual_.size(); ++i) {
     usual_[i] = median([&](Each model) {
       return i < model.call_times().size() ? std::max<Duration>(model.call_times()[i], 1us) : 0s;
