@@ -85,7 +85,8 @@ TEST(Pods, RobotsSpreadOverPodsAndLeaveOneThatDies) {
 
 TEST(Pods, ABadGpuCostsOnlyItsShare) {
   for (const std::string& its :
-       {fault("kill", "pool:2"), fault("pause", "pool:2"), fault("rejects", "pool:2"), fault("slow", "pool:2", "factor = 4")}) {
+       {fault("kill", "pool:2"), fault("pause", "pool:2"), fault("rejects", "pool:2"),
+        fault("slow", "pool:2", "factor = 4")}) {
     EXPECT_GT((Region{.gpus = 5, .pod = 5, .more = its}.run().report.fresh_share), 0.96) << its;
   }
 }

@@ -60,7 +60,7 @@ TEST(Batcher, NamingATimeLongPastGainsARowNothing) {
 }
 
 TEST(Batcher, ARowGivesUpOnceANewerFrameWouldDoBetter) {
-  EXPECT_EQ(seats(1, 0ms).front().gives_up, kNow + 55ms);
+  EXPECT_EQ(seats(1, 0ms).front().gives_up, kNow + 40ms);
   EXPECT_EQ(seats(1, 250ms).front().gives_up, kNow + 150ms);
   EXPECT_EQ(seat_for(kNow, kNow, kNow + 5ms, 4, false, kPace).gives_up, kNow + 5ms);
 }
@@ -135,8 +135,8 @@ double load_after_a_minute(double greed) {
 }
 
 TEST(Governor, HoldsThePodNearFullWhetherRelaysUseMoreOrLessThanTheirCredit) {
-  EXPECT_NEAR(load_after_a_minute(0.85), 0.98, 0.04);
-  EXPECT_NEAR(load_after_a_minute(1.15), 0.98, 0.04);
+  EXPECT_NEAR(load_after_a_minute(0.85), 1, 0.04);
+  EXPECT_NEAR(load_after_a_minute(1.15), 1, 0.04);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace {
 constexpr int kNearlyAllCalls = 109;  // End within this.
 constexpr int kInStep = 125;
 constexpr int kLongestGathering = 45;
-constexpr int kLongestWaitWhenLate = 55;
+constexpr int kLongestWaitWhenLate = 40;
 // Even a row that may well be too late waits so long, or a slow model would get no work.
 constexpr Duration kLeastPatience = 20ms;
 

@@ -38,7 +38,7 @@ class Governor {
   [[nodiscard]] Duration wait() const { return wait_.get(); }
 
  private:
-  static constexpr double kFullLoad = 0.98;
+  static constexpr double kFullLoad = 1;
   static constexpr double kLoadOfWaitingS = 2;  // Waits show costs that are in no row's price.
   static constexpr double kFillForLoad = 4;
   static constexpr double kMostError = 0.3;

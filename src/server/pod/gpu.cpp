@@ -11,7 +11,6 @@ namespace {
 constexpr int kFailuresInARow = 2;
 constexpr int kSlowPercent = 150;  // Of the pod's usual call, for a single row.
 constexpr Duration kBetweenCopies = 100ms;
-constexpr Duration kTrialWaits = 1s;  // For a lull, at most.
 
 Instant last_wanted(std::span<const PodRow> rows) {
   return std::ranges::max(rows | std::views::transform(&PodRow::wanted_until));
@@ -35,7 +34,8 @@ Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, s
 void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
   const CallId id{++runs_made_};
   const Instant wanted_until = last_wanted(rows);
-  const Run& run = runs_[id] = {.rows = std::move(rows), .is_copy = is_copy, .started = now, .cancel_at = wanted_until};
+  const Run& run = runs_[id] = {
+      .rows = std::move(rows), .is_copy = is_copy, .started = now, .cancel_at = wanted_until};
   std::vector<ModelRow> given;
   given.reserve(run.rows.size());
   for (const PodRow& row : run.rows) given.push_back(row.for_model());
@@ -47,17 +47,8 @@ void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
 
 void Gpu::start_trial(Instant now) {
   const bool has_slot = ready_ && std::ssize(runs_) < model_.capacity().slots;
-  if (has_slot) offered_trial_ = now;
   if (!has_slot || !model_.start_trial(now, CallId{runs_made_ + 1})) return;
   runs_[CallId{++runs_made_}] = {.started = now, .cancel_at = now + kTrialBudget};
-}
-
-bool Gpu::can_put_off_trial(Instant now) const {
-  return model_.capacity().rows > 1 && model_.copies() == 1 && offered_trial_ > now - kTrialWaits;
-}
-
-bool Gpu::is_on_trial() const {
-  return std::ranges::any_of(runs_, [](const auto& run) { return run.second.rows.empty(); });
 }
 
 void Gpu::recall(Instant now, LinkId asker, std::uint64_t request) {

@@ -23,7 +23,7 @@ class Gpu final : private ModelListener {
   // With no rows it is a trial.
   struct Run {
     std::vector<PodRow> rows;
-    bool is_copy = false;  // It only shows how the GPU does, and its answers go nowhere.
+    bool is_copy = false;       // It only shows how the GPU does, and its answers go nowhere.
     bool gpu_is_sound = false;  // At its end: this call or the one before had a good answer.
     Instant started;
     Instant cancel_at = kNever;
@@ -47,9 +47,6 @@ class Gpu final : private ModelListener {
   void start(Instant now, std::vector<PodRow> rows, bool is_copy = false);
   // Gives a free slot to a trial, if one is due.
   void start_trial(Instant now);
-  // Its proof is whole, and it has lately been offered a slot for a trial.
-  [[nodiscard]] bool can_put_off_trial(Instant now) const;
-  [[nodiscard]] bool is_on_trial() const;
   // The call is cancelled once none of its rows is wanted.
   void recall(Instant now, LinkId asker, std::uint64_t request);
   void on_timer(Instant now);
@@ -80,7 +77,6 @@ class Gpu final : private ModelListener {
   bool ready_ = false;
   int failures_ = 0;  // Of calls, in a row.
   Instant copied_ = Instant::min();
-  Instant offered_trial_ = Instant::min();
   Instant woken_ = Instant::min();
   GpuView view_;
 };

@@ -240,7 +240,7 @@ class Pod final : public Logic, private Gpu::Owner {
   }
 
   void offer_trial(Instant now, Gpu& gpu) {
-    if (!borrowers_.leaving()) rack_.offer_trial(now, gpu, std::ssize(queue_) < rack_.usual_rows());
+    if (!borrowers_.leaving()) gpu.start_trial(now);
   }
 
   void on_changed(Instant now) override {
@@ -289,7 +289,8 @@ class Pod final : public Logic, private Gpu::Owner {
   }
 
   // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
-  static void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row, const RowOutput& output, Duration took) {
+  static void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row,
+                           const RowOutput& output, Duration took) {
     const std::size_t rows = run.rows.size();
     const std::string& robot = row.answer.robot();
     if (!output && output.error().kind == Failure::kRejected && run.gpu_is_sound) {

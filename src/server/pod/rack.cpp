@@ -84,12 +84,6 @@ void Rack::choose_version() {
   }
 }
 
-// A trial takes a GPU from a queue that may be long, for a whole call.
-void Rack::offer_trial(Instant now, Gpu& gpu, bool lull) {
-  if (!gpu.can_put_off_trial(now) || (lull && std::ranges::none_of(gpus_, &Gpu::is_on_trial)))
-    gpu.start_trial(now);
-}
-
 int Rack::free_slots(Instant now) const {
   int free = 0;
   for (const Gpu& gpu : gpus_) free += takes_rows(gpu) ? gpu.free_slots(now) : 0;

@@ -21,8 +21,6 @@ class Rack {
   void survey(Instant now);
   // A relay has planned on a batch of so many.
   void on_planned(int rows) { planned_.add(rows, kRowsInMean); }
-  // Offers the GPU a trial if it cannot put that off, or if this is a `lull` and none is on trial.
-  void offer_trial(Instant now, Gpu& gpu, bool lull);
 
   [[nodiscard]] std::deque<Gpu>& gpus() { return gpus_; }
   [[nodiscard]] const std::deque<Gpu>& gpus() const { return gpus_; }
