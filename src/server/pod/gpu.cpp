@@ -23,15 +23,18 @@ bool is_garbled(const wire::ModelOutput& output) {
          !std::ranges::all_of(output.values(), [](float value) { return std::isfinite(value); });
 }
 
-Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, std::uint64_t seed)
+Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, double phase,
+         std::uint64_t seed)
     : owner_(owner),
       model_(model, *this, {options.slots, options.max_batch}, seed,
              [name, warn = options.warn](const std::string& text) {
                warn("GPU " + name + ": " + text);
              }),
+      phase_(phase),
       view_{.name = std::move(name)} {}
 
 void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
+  if (rows.size() > 1 && !std::exchange(is_phased_, true)) model_.hasten_trial(phase_);
   const CallId id{++runs_made_};
   const Instant wanted_until = last_wanted(rows);
   const Run& run = runs_[id] = {
@@ -120,7 +123,7 @@ void Gpu::on_model_ready(Instant now, const std::string& /*named*/) {
 }
 
 void Gpu::on_model_lost(Instant now) {
-  ready_ = false;
+  ready_ = is_phased_ = false;
   owner_.on_changed(now);
 }
 

@@ -38,8 +38,10 @@ class Gpu final : private ModelListener {
     virtual void on_ended(Instant now, Gpu& gpu, Run run, ModelOutputs outputs, Duration took) = 0;
   };
 
-  // `model` and `owner` must outlive it.
-  Gpu(std::string name, Model& model, Owner& owner, const Options& options, std::uint64_t seed);
+  // `model` and `owner` must outlive it. A pod's GPUs run batches in step, and would all go on
+  // trial at once. So each has its own `phase`, from 0 to 1.
+  Gpu(std::string name, Model& model, Owner& owner, const Options& options, double phase,
+      std::uint64_t seed);
 
   [[nodiscard]] MeasuredModel& model() { return model_; }
   [[nodiscard]] const MeasuredModel& model() const { return model_; }
@@ -74,6 +76,8 @@ class Gpu final : private ModelListener {
   MeasuredModel model_;
   std::map<CallId, Run> runs_;
   std::uint64_t runs_made_ = 0;
+  double phase_;
+  bool is_phased_ = false;
   bool ready_ = false;
   int failures_ = 0;  // Of calls, in a row.
   Instant copied_ = Instant::min();

@@ -17,7 +17,8 @@ Rack::Rack(std::span<Model* const> models, Gpu::Owner& owner, const Options& opt
     const std::size_t place = gpus_.size();
     const bool is_named = place < options.gpu_names.size();
     gpus_.emplace_back(is_named ? options.gpu_names[place] : std::to_string(place), *model, owner,
-                       options, random());
+                       options, static_cast<double>(place) / static_cast<double>(models.size()),
+                       random());
   }
 }
 

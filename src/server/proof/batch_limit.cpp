@@ -43,6 +43,10 @@ void BatchLimit::doubt(int rows) {
   if (rows > 1) doubted_.insert(std::min(rows + proof_.known_rows(), most_));
 }
 
+void BatchLimit::hasten_trial(double share) {
+  unchecked_ += static_cast<int>(share * kProofLastsBatches);
+}
+
 void BatchLimit::on_return() {
   proof_.suspend();
   compiled_ = 1;
@@ -130,7 +134,7 @@ bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, Model
   const Result<bool> admitted = proof_.admit(rows, known, outputs);
   if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
   largest_unchecked_ = std::max(largest_unchecked_, static_cast<int>(outputs.size()));
-  if (++unchecked_ == kProofLastsBatches) {
+  if (++unchecked_ >= kProofLastsBatches) {
     unchecked_ = 0;
     doubted_.insert(std::exchange(largest_unchecked_, 0));
   }

@@ -33,6 +33,8 @@ class BatchLimit {
   // A real batch of so many rows failed. Frames that are known to be good will show whether it
   // must.
   void doubt(int rows);
+  // The next routine trial comes sooner, by that share of the batches between two.
+  void hasten_trial(double share);
   // The model was lost, and may be another now.
   void on_return();
 
