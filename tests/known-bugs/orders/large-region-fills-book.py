@@ -12,8 +12,11 @@ office = Office(start_site)
 office.plan("leeds")
 nowhere = f"127.0.0.1:{free_port()}"
 for i in range(3 if CONTROL else 399):
-    office.keys("init", f"region/s{i}.toml")
-    office.keys("site", f"region/s{i}.toml", "--relay", nowhere, "--planned-slots", 1)
+    # Each is made by itself, since a change within the region reads every keyring there.
+    keyring = office.hub.folder / f"s{i}.toml"
+    office.keys("init", keyring)
+    office.keys("site", keyring, "--relay", nowhere, "--planned-slots", 1)
+    keyring.rename(office.hub.folder / "region" / keyring.name)
 office.issue("desk")
 office.start("leeds")
 said = [office.run(*verb, "--all", "--why", "one of many", "--timeout", 2).stderr
