@@ -58,6 +58,7 @@ class Site:
         self.run(old / "leash", "keys", "issue", "keyring.toml", "desk", "--role", "operator")
         self.robots = {build: self.compile_robot(build) for build in (old, new)}
         seeds, archive = f"relays = {self.addresses}\n", f"127.0.0.1:{next(ports)}"
+        few = f"relays = {self.addresses[:3]}\n"  # A robot must learn of the others.
         self.configs = {f"relay-{i}": f'{seeds}name = "relay-{i}"\naddress = "{address}"\n'
                                       f'listen = "{address}"\nkeyring = "keyring.toml"\n'
                         for i, address in enumerate(self.addresses)}
@@ -72,7 +73,7 @@ class Site:
                                   'model.output.kind = "velocities"\nmodel.output.step_ms = 100\n'
                                   'model.instruction.warm_up = "drive to x=1 y=0"\n')
         for name in (f"robot-{i}" for i in range(ROBOTS)):
-            self.configs[name] = (f'{PRETEND}{seeds}key = "{name}.key"\npose_on_map = true\n'
+            self.configs[name] = (f'{PRETEND}{few}key = "{name}.key"\npose_on_map = true\n'
                                   f'[log]\nfolder = "{name}"\nkeep_days = 1\n'
                                   f'archive = "{archive}"\n')
         for name in self.configs:

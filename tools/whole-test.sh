@@ -5,6 +5,7 @@
 # of its own in build-checks/logs. journal/quick-tests.md gives the reasons.
 
 logs=build-checks/logs
+lanes=()
 # Only `./dev test all` runs these checks.
 thorough='aarch64 ubuntu fuzz fresh-seeds'
 # These are left out while their inputs are as when they last passed. See tools/changed.
@@ -44,12 +45,21 @@ lane() {
       [[ $1 != low ]] || renice -n 19 $BASHPID >/dev/null
       JOBS=$((JOBS * $2 / 8)) "$3"
     } &
+    lanes+=("$! $3")
   fi
+}
+
+# A lane that dies leaves steps undone, and no word of them. The builds' lanes come first.
+end_lanes() {
+  local one
+  for one in "${lanes[@]}"; do
+    wait "${one% *}" || echo "lane ${one#* }: FAILED (status $?)" | tee -a build-checks/results
+  done
 }
 
 # built FOLDER waits for that build to end, and fails if it failed.
 built() {
-  until grep -q "^compile $1: " build-checks/results; do sleep 1; done
+  until grep -qE "^(compile $1|lane build_${1#build-}): " build-checks/results; do sleep 1; done
   grep -q "^compile $1: ok" build-checks/results
 }
 
@@ -146,8 +156,8 @@ summary() {
     echo "$unjudged"
     echo "NO VERDICT on $(wc -l <<<"$unjudged") TESTS: THE HOST STALLED, SO THEY HAVE NOT PASSED."
   fi
-  tests=$(count '<testcase |^check .*: ')
-  failures=$(count '<testcase [^>]*><(failure|error)|status="fail"|^check .*: FAILED ')
+  tests=$(count '<testcase |^check .*: |^(lane|compile) .*: FAILED ')
+  failures=$(count '<testcase [^>]*><(failure|error)|status="fail"|^(check|lane|compile) .*: FAILED ')
   skipped=$(count '<testcase [^>]*><skipped|status="(notrun|disabled)"|^check .*: skipped')
   echo "$((tests - failures - skipped)) passed, $failures failed, $skipped skipped, in $SECONDS s"
   ! grep -q ': FAILED ' build-checks/results && [[ -z ${LEASH_TEST_ALL:-} || -z $unjudged ]]
@@ -178,7 +188,7 @@ whole_test() {
     lane idle 4 simulated_sanitized
     lane idle 3 other_checks
   fi
-  wait
+  end_lanes
   if [[ -n ${LEASH_TEST_ALL:-} ]] && built build; then
     # shellcheck disable=SC2086
     checks $thorough

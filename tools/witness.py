@@ -37,7 +37,7 @@ UNWATCHED = ("NO WITNESS: real-time priority is refused, so every trial counts, 
              f"stalls. Allow it with `ulimit -r {PRIORITY}`.")
 # A failure with such words stands, however the host behaved.
 BINDING = re.compile("BROKEN PROMISE|CRASHED|Sanitizer|runtime error: |terminate called|Assertion `"
-                     "|Segmentation fault")
+                     "|Segmentation fault|Terminated by signal (4|6|7|8|11)\\b")
 
 Span = tuple[float, float, int]  # When it began and ended, and on which core.
 

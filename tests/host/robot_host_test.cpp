@@ -195,7 +195,7 @@ TEST_F(RobotHostTest, DrivesThenShutsDownAtRestWithEveryCommandLogged) {
                                       return row.tick == command.tick &&
                                              row.command == command.velocity;
                                     }))
-        << "tick " << command.tick;
+        << "BROKEN PROMISE: tick " << command.tick;
     EXPECT_TRUE(kept.any([&](FrameNumber frame) { return frame == command.frame; }));
   }
   // A robot that has missed a tick falls silent instead, and leaves the braking to its base.
@@ -217,7 +217,7 @@ TEST_F(RobotHostTest, TheTickThreadNeverAllocates) {
   site.drain_server();
   ASSERT_TRUE(stops());
   ASSERT_TRUE(ticks_on(2));
-  EXPECT_EQ(base.allocations, 0U);
+  EXPECT_EQ(base.allocations, 0U) << "BROKEN PROMISE";
   EXPECT_GT(test::allocations(), 0U);
 }
 
@@ -231,7 +231,7 @@ TEST_F(RobotHostTest, AStalledDiskStopsPlansAndNotTicks) {
   const std::size_t stopped_at = base.sent;
   ASSERT_TRUE(ticks_on(50));
   for (const guard::Command& command : base.commands().subspan(stopped_at)) {
-    EXPECT_EQ(command.velocity, Velocity{});
+    EXPECT_EQ(command.velocity, Velocity{}) << "BROKEN PROMISE";
   }
   disk.stall(false);
   EXPECT_TRUE(drives());
@@ -241,7 +241,7 @@ TEST_F(RobotHostTest, CommandsNothingUntilTheBaseIsAtRest) {
   base.at_rest = false;
   start();
   ASSERT_TRUE(eventually([&] { return warned("at rest"); }));
-  EXPECT_EQ(base.sent, 0U);
+  EXPECT_EQ(base.sent, 0U) << "BROKEN PROMISE";
   base.at_rest = true;
   EXPECT_TRUE(drives());
 }
@@ -253,11 +253,11 @@ TEST_F(RobotHostTest, FallsSilentWhenACommandDidNotLeaveThenStartsFromRest) {
   ASSERT_TRUE(eventually([&] { return !base.at_rest; }));
   const std::size_t sent = base.sent;
   ASSERT_TRUE(ticks_on(25));
-  EXPECT_EQ(base.sent, sent);
+  EXPECT_EQ(base.sent, sent) << "BROKEN PROMISE";
   base.driving = false;
   base.at_rest = true;
   ASSERT_TRUE(drives());
-  EXPECT_LE(base.commands()[sent].velocity.linear_um_s, 30'000);
+  EXPECT_LE(base.commands()[sent].velocity.linear_um_s, 30'000) << "BROKEN PROMISE";
 }
 
 TEST_F(RobotHostTest, MovesToAnotherRelayWhenItsOwnDrains) {

@@ -86,7 +86,7 @@ TEST_F(RestartTest, ASpeedLimitOutlastsAKill) {
   EXPECT_TRUE(says("0.125 m/s stands from before the restart; to lift it: call set_speed_limit"));
   ASSERT_TRUE(reaches(0.125));
   std::this_thread::sleep_for(200ms);
-  EXPECT_EQ(fastest, 0.125);
+  EXPECT_EQ(fastest, 0.125) << "BROKEN PROMISE";
   robot->set_speed_limit(INFINITY);
   EXPECT_TRUE(reaches(0.5));
 }
@@ -104,7 +104,7 @@ TEST_F(RestartTest, AnOverrunOutlastsAKill) {
   ASSERT_TRUE(says("halted: the base ran faster"));
   std::this_thread::sleep_for(1s);
   EXPECT_EQ(robot->state(), Robot::State::kHalted);
-  EXPECT_EQ(fastest, 0);
+  EXPECT_EQ(fastest, 0) << "BROKEN PROMISE";
   robot->clear_fault();
   EXPECT_TRUE(reaches(0.5));
 }

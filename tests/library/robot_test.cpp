@@ -62,7 +62,7 @@ TEST_F(LibraryTest, DrivesByTheModelAndParks) {
   EXPECT_TRUE(eventually([&] { return robot->state() == Robot::State::kDriving; }));
   EXPECT_THAT(notices.all(), testing::Contains(HasSubstr("attached to relay-0")));
   EXPECT_GT(wheels.furthest_deadline.load(), 0ms);
-  EXPECT_LE(wheels.furthest_deadline.load(), 40ms);
+  EXPECT_LE(wheels.furthest_deadline.load(), 40ms) << "BROKEN PROMISE";
 
   const wire::Observation seen = site.seen().all().back();
   EXPECT_EQ(seen.instruction(), "to aisle 7");

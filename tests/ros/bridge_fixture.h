@@ -159,8 +159,15 @@ class BridgeTest : public testing::Test {
     return std::ranges::all_of(twists.all() | std::views::drop(from),
                                [](const test::Twist& twist) { return twist.v == 0; });
   }
-  bool moved() {
-    return twists.any([](const test::Twist& twist) { return twist.v != 0; });
+  // For a restraint that stood before the bridge started, so that no stall can have delayed it.
+  void expect_still_held() {
+    const std::size_t from = twists.all().size();
+    EXPECT_TRUE(stays_at_rest());
+    EXPECT_FALSE(moved(from)) << "BROKEN PROMISE";
+  }
+  bool moved(std::size_t from = 0) {
+    return std::ranges::any_of(twists.all() | std::views::drop(from),
+                               [](const test::Twist& twist) { return twist.v != 0; });
   }
 
  private:

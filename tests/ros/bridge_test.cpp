@@ -90,7 +90,7 @@ TEST_F(BridgeTest, PublishesNothingWhileTheBaseStillRolls) {
   const std::size_t calls = site.seen().all().size();
   ASSERT_TRUE(eventually([&, until = clock.now() + 1s] { return clock.now() > until; }));
   EXPECT_EQ(site.seen().all().size(), calls);
-  EXPECT_TRUE(twists.all().empty());
+  EXPECT_TRUE(twists.all().empty()) << "BROKEN PROMISE";
   rolling = 0.005;
   EXPECT_TRUE(reaches(0.5));
 }

@@ -521,7 +521,7 @@ TEST_F(BridgeTest, WaitsForEveryCameraAndGivesTheModelEachView) {
   root_keys = R"(cameras = ["left-wrist"])";
   start_all();
   ASSERT_TRUE(says("left_wrist/image_raw/compressed: nothing arrives"));
-  EXPECT_FALSE(moved());
+  EXPECT_FALSE(moved()) << "BROKEN PROMISE";
   ASSERT_TRUE(eventually([&] {
     peer.image(topic("left_wrist/image_raw/compressed"), clock.wall(), "\xff\xd8wrist");
     return v == 0.5;

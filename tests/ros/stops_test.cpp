@@ -61,7 +61,7 @@ TEST_F(BridgeTest, IsHeldUntilItsStopTopicHasSpoken) {
   instruct();
   start();
   ASSERT_TRUE(says("held until a node repeats false"));
-  EXPECT_FALSE(moved());
+  EXPECT_FALSE(moved()) << "BROKEN PROMISE";
   set_stop(false);
   EXPECT_TRUE(reaches(0.5));
 }
@@ -92,7 +92,7 @@ TEST_F(BridgeTest, ALeaseDoesNotStandInForRepeats) {
   instruct();
   start();
   EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_UNWATCHED; }));
-  EXPECT_FALSE(moved());
+  EXPECT_FALSE(moved()) << "BROKEN PROMISE";
   set_stop(false);
   EXPECT_TRUE(reaches(0.5));
 }
@@ -107,7 +107,7 @@ TEST_F(BridgeTest, ASourceWhoseDeathWouldGoUnseenHoldsTheRobot) {
   EXPECT_TRUE(halts_for("a source of stops could die unnoticed"));
   release("without " + topic("leash/stop"));
   EXPECT_TRUE(stays_at_rest());
-  EXPECT_FALSE(moved());
+  EXPECT_FALSE(moved()) << "BROKEN PROMISE";
   set_stop(false);
   EXPECT_TRUE(reaches(0.5));
 }
@@ -122,7 +122,7 @@ TEST_F(BridgeTest, ANodeThatSaysFalseAndExitsReleasesNothing) {
   EXPECT_TRUE(exists(saved_stop()));
   release("stop");
   EXPECT_TRUE(stays_at_rest()) << "it has no source of stops";
-  EXPECT_FALSE(moved());
+  EXPECT_FALSE(moved()) << "BROKEN PROMISE";
   release("without " + topic("leash/stop"));
   EXPECT_TRUE(reaches(0.5));
 }
@@ -139,7 +139,7 @@ TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersARestartAndALatchedRelease)
   start();
   EXPECT_TRUE(says("stands from before the restart; to release it: ros2 topic pub"));
   ASSERT_TRUE(says("held by a stop from a person", 2));
-  EXPECT_TRUE(stays_at_rest());
+  expect_still_held();
   release("stop");
   EXPECT_TRUE(reaches(0.5));
   finish();
@@ -160,7 +160,7 @@ TEST_F(BridgeTest, AReleaseThatIsLeftRepeatingUndoesNoLaterStop) {
   finish();
   start();
   ASSERT_TRUE(eventually([&] { return has_caught_up(); }));
-  EXPECT_TRUE(stays_at_rest());
+  expect_still_held();
   EXPECT_TRUE(exists(saved_stop()));
 }
 
@@ -181,7 +181,7 @@ TEST_F(BridgeTest, AHoldOutlastsARestartThoughAnotherNodeLatchedFalseBefore) {
   start();
   EXPECT_TRUE(says("a hold stands from before the restart; to lift it: ros2 topic pub"));
   ASSERT_TRUE(eventually([&] { return hindrance() == Hindrance::HELD; }));
-  EXPECT_TRUE(stays_at_rest());
+  expect_still_held();
   EXPECT_TRUE(say(false));
   EXPECT_TRUE(reaches(0.5));
 }

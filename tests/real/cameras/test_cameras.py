@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from rig import Kserve, now, slow, steady, wait_for
+from rig.verdicts import promise
 
 HERE = Path(__file__).resolve().parent
 FRAMES = f"""
@@ -52,7 +53,8 @@ def test_a_stuck_camera_drives_nobody(site):
 def test_a_camera_that_is_stuck_from_the_start_never_drives(site):
     stuck, sound = site.robot(top=SENSOR), site.robot(top=SENSOR, setup=NOISY)
     sound.drives(1)
-    assert stuck.metres() == 0
+    with promise():
+        assert stuck.metres() == 0
 
 
 def test_a_sound_cameras_first_pictures_are_no_silence(site):

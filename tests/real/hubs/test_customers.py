@@ -8,6 +8,7 @@ import pytest
 
 from rig import NUMBERED, SMALL, Kserve, need, now, steady, wait_for
 from rig.estate import Estate
+from rig.verdicts import promise
 
 
 def by_number(inputs):
@@ -59,7 +60,8 @@ def test_a_key_that_is_edited_to_another_sites_name_opens_nothing(estate):
     assert wait_for(lambda: "does not accept the key" in poser.said(), 40)
     poser.exit()
     assert wait_for(lambda: "refused c2/tray" in archive.said(), 30)
-    assert poser.metres() == 0
+    with promise():
+        assert poser.metres() == 0
     assert not (archive.folder / "c2").exists()
     rightful.drives()
 
@@ -141,7 +143,8 @@ def test_a_stolen_secret_is_replaced_with_no_visit_to_a_robot(estate):
     robot.start()
     newest = (estate.folder / "estate.toml").read_text().split()[-2]
     assert says(estate, 0, f"refused robot c1/tray .* comes from secret {newest}")
-    assert robot.metres(restarted) == 0
+    with promise():
+        assert robot.metres(restarted) == 0
 
 
 def test_bad_names_change_nothing(estate):

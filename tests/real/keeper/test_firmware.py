@@ -12,6 +12,7 @@ import pytest
 from rig import Kserve, now, run, slow, steady, wait_for
 from rig.basics import ROOT
 from rig.keeper import COMMAND, EASE, SETUP, Firmware, at_once, fields
+from rig.verdicts import promise
 
 LONG_LEASES = "expire_after_ms = 1500"
 # To the robot's process, its clock gains on the crystal as fast as chrony can make it.
@@ -66,7 +67,8 @@ def check_log(firmware, robot):
     once = {command[1:3] for command in moving} - firmware.copied
     assert not any((boot, number + 1) in once for boot, number in once), "one renewal a tick"
     speeds = {round(float(row["v"]), 6) for row in robot.rows()}
-    assert {round(command.v, 6) for command in moving} <= speeds
+    with promise():
+        assert {round(command.v, 6) for command in moving} <= speeds
 
 
 @pytest.mark.parametrize("medium", ["serial", "udp"])
@@ -135,7 +137,8 @@ def test_a_command_that_is_written_after_a_freeze_moves_nothing(site):
         firmware.reaches(0)
         robot.process.send_signal(signal.SIGCONT)
     assert says(robot, "discarded")
-    assert not {command for _, command in firmware.taken()} & set(held)
+    with promise():
+        assert not {command for _, command in firmware.taken()} & set(held)
     firmware.check_envelope()
 
 
@@ -293,7 +296,8 @@ def test_a_keeper_with_other_limits_is_refused(site):
     robot = start(site, firmware, limits="brake = 5\nmax_speed = 1.2")
     assert says(robot, "other limits than the config: max_speed is 1 there and 1.2 here, brake is "
                        "4 there and 5 here; change [limits] or the firmware")
-    assert not firmware.commands
+    with promise():
+        assert not firmware.commands
 
 
 def test_a_keeper_whose_clock_runs_slow_is_not_driven(site):

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rig import NUMBERED, SMALL, SMALL_WAYPOINTS, Kserve, metrics, now, slow, steady, wait_for
+from rig.verdicts import promise
 
 
 def cruises(robot, speed):
@@ -20,7 +21,8 @@ def test_one_unclipped_model_drives_robots_with_different_limits_on_its_own_curv
     site.server(Kserve(slow(0.05, steady(1.04, 0.26))).url, slots=4)
     for robot, limit in [(site.robot(), 1.0), (site.robot(limits="max_speed = 0.92"), 0.92)]:
         assert abs(np.median([w / v for _, v, w, *_ in cruises(robot, limit)]) - 0.25) < 1e-4
-        assert max(tick[1] for tick in robot.ticks()) <= limit
+        with promise():
+            assert max(tick[1] for tick in robot.ticks()) <= limit
         robot.exit()
         plans = [line for line in site.leash("log", "show", robot.log).stdout.splitlines()
                  if "is ready for" in line]
@@ -38,7 +40,8 @@ def test_status_names_the_step_that_is_beyond_the_tolerance_until_that_is_raised
     slower = site.robot(limits="max_speed = 0.5")
     site.robot().drives()
     assert wait_for(lambda: "step 3 has 1 m/s, and max_speed is 0.5" in site.status().stdout, 30)
-    assert slower.metres() == 0
+    with promise():
+        assert slower.metres() == 0
     site.server(model.url, SMALL + "output.tolerance = 1", slots=2)
     site.servers[0].terminate()
     slower.drives()

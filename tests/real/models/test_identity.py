@@ -9,6 +9,7 @@ import pytest
 from rig import NUMBERED, SMALL, Kserve, Openpi, now, slow, steady, wait_for
 from rig.models import Handler
 from rig.stalls import needs_calm
+from rig.verdicts import promise
 
 
 def check(site, url, model=SMALL):
@@ -47,10 +48,12 @@ def test_crossed_replies_drive_nobody(site, echoes):
     first.drives(0.2) if echoes else time.sleep(4)
     site.robot()
     time.sleep(10)
-    assert not turns_on_anothers_plan(site)
+    with promise():
+        assert not turns_on_anothers_plan(site)
     if not echoes:
         assert says(site, server, 'cannot_name = ["request"]')
-        assert site.metres() == 0
+        with promise():
+            assert site.metres() == 0
         site.server(Kserve(slow(0.05, steady(0.5))).url)
         first.drives()
 
@@ -115,7 +118,8 @@ def test_middle_rows_that_trade_places_after_a_reload_drive_nobody(site):
     assert wait_for(lambda: largest[0] == 6, 15)
     flawed = True
     time.sleep(15)
-    assert not turns_on_anothers_plan(site)
+    with promise():
+        assert not turns_on_anothers_plan(site)
     assert site.metres() > 20
     assert says(site, server, "mixes up rows")
 

@@ -18,6 +18,7 @@ import pytest
 import websockets
 
 from rig import NUMBERED, ROOT, SMALL, free_port, get, metrics, run, wait_for
+from rig.verdicts import promise
 
 # Another Python tries another release of websockets.
 PYTHON = os.environ.get("MODEL_PYTHON", sys.executable)
@@ -459,8 +460,9 @@ model.serve(port=PORT)""")
     assert wait_for(lambda: "another row's" in site.said(server.name), 90), site.said(server.name)
     robots[0].drives(0.2, 60)
     assert "no known row" not in site.said(model.name)
-    assert not [tick for robot in robots for tick in robot.ticks()
-                if tick[2] * (1 if robot.number % 2 else -1) < 0]
+    with promise():
+        assert not [tick for robot in robots for tick in robot.ticks()
+                    if tick[2] * (1 if robot.number % 2 else -1) < 0]
 
 
 def test_a_robot_with_no_other_server_does_not_wait_for_sizes_to_be_proved(site):

@@ -9,6 +9,7 @@ import pytest
 
 from rig import BUILD, LEASH, now, run, wait_for
 from rig.orders import Desk, serve, stand
+from rig.verdicts import promise
 
 
 def test_a_hold_is_obeyed_shown_and_lifted(make_site):
@@ -75,7 +76,8 @@ def test_an_area_holds_a_robot_that_enters_it_and_one_with_no_position(site):
     lost = site.robot(setup="x = math.nan", on_map=True)
     assert wait_for(lambda: entering.do("robot.state().name == 'HELD' and x > 1 and v == 0"), 30)
     assert stand(entering, lost)
-    assert lost.metres() == 0
+    with promise():
+        assert lost.metres() == 0
     assert wait_for(lambda: beside.do("x") > entering.do("x") + 0.5, 20)
     desk("lift", order)
     entering.drives()

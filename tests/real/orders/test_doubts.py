@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rig import LEASH, get, now, wait_for
 from rig.orders import Desk, kill, serve, stand
+from rig.verdicts import promise
 
 
 def restart_wiped_with_no_relays_listed(site, relay):
@@ -110,7 +111,8 @@ def test_a_wiped_relay_waits_if_a_server_has_orders_under_a_secret_that_is_gone(
     robot.start()
     assert wait_for(
         lambda: robot.metres(held) or "may have missed an order" in site.status().stdout, 25)
-    assert robot.metres(held) == 0
+    with promise():
+        assert robot.metres(held) == 0
     site.start_relay(1)
     desk("lift", order)
     robot.drives()

@@ -6,6 +6,7 @@ import pytest
 
 from rig import LEASH, now, wait_for
 from rig.orders import Desk, kill, serve, stand
+from rig.verdicts import promise
 
 
 def file_of(site, relay):
@@ -25,6 +26,14 @@ def restart_wiped(robot):
     robot.start()
 
 
+def assert_stood(robot, held, seconds=0):
+    """A stall can make the brake's last ticks seem late, but none after them."""
+    stand(robot, seconds=seconds)
+    with promise():
+        assert robot.metres(held + 1) == 0
+    assert robot.metres(held) == 0
+
+
 def test_an_order_outlasts_a_restart_of_all_with_one_relays_disk_left(make_site):
     site = make_site(relays=2)
     desk = Desk(site)
@@ -40,7 +49,7 @@ def test_an_order_outlasts_a_restart_of_all_with_one_relays_disk_left(make_site)
     assert wait_for(lambda: order in desk.run("list", "--timeout", 0.3).stdout, 20)
     site.start_relay(0)
     assert desk.ids() == [order] and wait_for(file_of(site, 0).exists, 10)
-    assert stand(robot, seconds=3) and robot.metres(held) == 0
+    assert_stood(robot, held, seconds=3)
     desk("lift", order)
     robot.drives()
 
@@ -64,7 +73,7 @@ def test_a_relay_that_returns_alone_catches_up_from_a_server(make_site, disk):
         restart_wiped(robot)
     site.start_relay(0)
     robots[1].drives(1)
-    assert robots[0].metres(held) == 0
+    assert_stood(robots[0], held)
     assert desk.ids() == [order]
 
 
@@ -86,7 +95,8 @@ def test_a_relay_that_returns_alone_takes_no_servers_word_for_the_orders(make_si
     robot.start()
     assert wait_for(
         lambda: robot.metres(held) or "may have missed an order" in site.status().stdout, 25)
-    assert robot.metres(held) == 0
+    with promise():
+        assert robot.metres(held) == 0
 
 
 @pytest.mark.parametrize("disk, keys", [("old", 'catch_up = "anyone"'), ("empty", "")])
@@ -102,11 +112,13 @@ def test_a_relay_that_nobody_can_bring_up_to_date_does_not_steer(make_site, disk
     serve(site)
     robots = [site.robot(), site.robot()]
     assert wait_for(lambda: "may have missed an order" in site.status().stdout, 25)
-    assert site.metres() == 0
+    with promise():
+        assert site.metres() == 0
     assert desk.run("list", "--timeout", 0.5).returncode == 5
     site.start_relay(1)
     robots[1].drives()
-    assert robots[0].metres() == 0
+    with promise():
+        assert robots[0].metres() == 0
 
 
 def test_an_order_that_is_not_durable_fails_but_holds_and_spreads(make_site):

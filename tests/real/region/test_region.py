@@ -10,6 +10,7 @@ import pytest
 
 from rig import (LEASH, ROOT, SMALL, Kserve, free_port, get, isolate, metrics, need, nft, now,
                  other_computer, run, slow, steady, wait_for)
+from rig.verdicts import promise
 
 
 class Region:
@@ -148,7 +149,8 @@ def test_a_restarted_shared_server_tells_restored_relays_what_their_site_revoked
     region.replica("pod-0")
     assert wait_for(lambda: "another relay's keyring revokes" in york.said("relay-0"), 30)
     namesake.drives()
-    assert stolen.metres(restored) == 0
+    with promise():
+        assert stolen.metres(restored) == 0
 
 
 def test_one_sites_keyring_makes_no_node_of_another(make_region):
@@ -160,7 +162,8 @@ def test_one_sites_keyring_makes_no_node_of_another(make_region):
     hub.server(region.model.url)
     robot = leeds.robot()
     assert wait_for(lambda: "belongs to another keyring" in leeds.said("relay-0"), 30)
-    assert robot.metres() == 0
+    with promise():
+        assert robot.metres() == 0
     region.pool(1)
     robot.drives()
 
@@ -270,7 +273,8 @@ def test_a_site_that_is_lent_nothing_is_told_so_and_drives_once_its_cap_is_raise
     region.pool(2)
     robot = region.sites["york"].robot()
     assert region.says("no_share", "--max-slots")
-    assert robot.metres() == 0
+    with promise():
+        assert robot.metres() == 0
     region.keys("site", "region/york.toml", "--max-slots", 1)
     region.keys("issue", "region", "zone")
     robot.drives()
@@ -501,7 +505,8 @@ def test_a_site_that_joins_under_a_hold_is_a_fault_until_the_hold_is_taken_there
     region.hub.spawn("watcher", LEASH, "watch", region.sites["leeds"].addresses[0],
                      "--listen", f"127.0.0.1:{free_port()}", "--key", "watcher.key")
     assert wait_for(lambda: obeys(york, hold) and len(order("list")) == 2, 20)
-    assert york.metres() == 0
+    with promise():
+        assert york.metres() == 0
     assert [(one["by"], one["in_force_at"]) for one in order("list")] == [
         ("desk", ["leeds", "york"])] * 2
 

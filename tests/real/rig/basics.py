@@ -2,6 +2,7 @@
 import contextlib
 import os
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -12,6 +13,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 BUILD = Path(os.environ.get("LEASH_BUILD", ROOT / "build")).resolve()
 LEASH = BUILD / "leash"
+CRASHES = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 _given = set()
@@ -42,9 +44,17 @@ def wait_for(condition, seconds):
     return result
 
 
+def run_to_end(*command, **how):
+    """It may fail, but not crash."""
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **how)
+    assert -done.returncode not in CRASHES, (
+        f"CRASHED: {command[:2]}, by {signal.Signals(-done.returncode).name}: {done.stderr[-600:]}")
+    return done
+
+
 def run(*command, **how):
     """The output of a command that must succeed."""
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **how)
+    done = run_to_end(*command, **how)
     need(done.returncode == 0, f"{command[:2]} failed: {(done.stdout + done.stderr)[-600:]}")
     return done.stdout
 

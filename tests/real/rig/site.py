@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from .archive import Archive
-from .basics import BUILD, LEASH, ROOT, compile_cpp, free_port, get, need, run, wait_for
+from .basics import BUILD, LEASH, ROOT, compile_cpp, free_port, get, need, run, run_to_end, wait_for
 from .models import SMALL, VELOCITIES
 from .network import Proxy
 from .robot import Robot
@@ -63,8 +63,7 @@ class Site:
         return self.folder / name
 
     def leash(self, *words):
-        return subprocess.run([LEASH, *map(str, words)], cwd=self.folder, capture_output=True,
-                              text=True, errors="replace")
+        return run_to_end(LEASH, *words, cwd=self.folder, errors="replace")
 
     def keys(self, verb, *words):
         return run(LEASH, "keys", verb, "keyring.toml", *words, cwd=self.folder)

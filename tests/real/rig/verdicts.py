@@ -4,7 +4,7 @@ import json
 import signal
 from pathlib import Path
 
-CRASHES = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
+from .basics import CRASHES
 
 
 @contextlib.contextmanager

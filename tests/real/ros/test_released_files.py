@@ -5,6 +5,7 @@ import pytest
 
 from rig import ROOT, now, wait_for
 from rig.ros import HOLD, INSTRUCTION, LIMIT, RELEASE, RosRobot
+from rig.verdicts import promise
 
 
 @pytest.mark.parametrize("with_note", [True, False])
@@ -29,9 +30,11 @@ def test_each_saved_restraint_stands_until_it_is_lifted(site, with_note):
         assert (robot.state()["speed_limit"], robot.state()["parked"]) == (0.3, with_note)
     robot.once(INSTRUCTION, "go to aisle 7")
     robot.once(HOLD, False)
-    assert robot.watch(1) == 0 == robot.metres()
+    with promise():
+        assert robot.watch(1) == 0 == robot.metres()
     robot.once(RELEASE, "stop")
     assert robot.drives(speed=0.29)
-    assert robot.top_speed(0, now()) <= 0.3
+    with promise():
+        assert robot.top_speed(0, now()) <= 0.3
     robot.once(LIMIT, 0)
     assert robot.drives(speed=0.5)

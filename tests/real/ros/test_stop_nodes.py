@@ -6,12 +6,14 @@ import pytest
 
 from rig import now, wait_for
 from rig.ros import RELEASE, STOP, Radio, RosRobot, WallClock
+from rig.verdicts import promise
 
 BUMPER = "/leash/stop_bumper"
 
 
 def assert_only_a_node_on_the_robot_permits_motion(robot, remote):
-    assert robot.metres() == 0
+    with promise():
+        assert robot.metres() == 0
     assert wait_for(lambda: "run the stop node on the robot" in robot.said(), 10)
     remote.exit()
     robot.stop_node()
@@ -122,7 +124,8 @@ def test_nodes_that_shared_a_topic_stop_the_robot_though_one_has_gone(site):
     robot.start()
     robot.catch_up()
     sleep(2)
-    assert robot.metres(stopped) == 0
+    with promise():
+        assert robot.metres(stopped) == 0
     assert "give each node its own entry in stop_topics" in robot.said()
     robot.once(RELEASE, "stop")
     assert robot.drives()

@@ -8,6 +8,7 @@ import pytest
 
 from rig import Kserve, need, now, slow, steady, wait_for
 from rig.stalls import Stalls
+from rig.verdicts import promise
 
 # The body follows its commands at no more than `rate`. Its odometry is worked out from the times
 # of those commands, so no stall of this program can bend it.
@@ -91,7 +92,8 @@ def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared
     restarted = now()
     robot.start(setup=BODY.format(rate=4, every=0.1, delay=0, smoothing=0, noise=0))
     assert wait_for(lambda: len(robot.ticks(restarted)) > 100, 30)
-    assert robot.metres(restarted) == 0
+    with promise():
+        assert robot.metres(restarted) == 0
     robot.do("robot.clear_fault()")
     robot.drives()
 

@@ -56,6 +56,7 @@ def test_late_in_a_run_a_void_trial_that_drags_on_is_cut_short(tmp_path):
 
 
 @pytest.mark.parametrize("ending", ["kill -SEGV $$", "echo BROKEN PROMISE; exit 1",
+                                    "echo Terminated by signal 11; exit 1",  # In EXPECT_EXIT.
                                     "echo WARNING: ThreadSanitizer: data race; exit 66"])
 def test_a_crash_or_a_broken_promise_fails_a_void_trial(tmp_path, ending):
     status, trials, _ = judge(f"{STALL}; {ending}", tmp_path)
@@ -100,6 +101,7 @@ def test_the_rule(tmp_path, lines, is_void):
 
 CASES = """
 import os, pathlib, pytest, signal
+from rig import run
 from rig.stalls import own_record
 from rig.verdicts import promise
 
@@ -116,6 +118,7 @@ def test_always_void(): stall()
 def test_hangs(): signal.pause()
 def test_dies(): stall(), os.kill(os.getpid(), signal.SIGKILL)
 def test_its_program_crashes(site): stall(), site.spawn("x", "sh", "-c", "kill -SEGV $$").wait()
+def test_its_command_crashes(): stall(), run("sh", "-c", "kill -SEGV $$")
 def test_breaks_a_promise():
     with promise(): assert not stall()
 def test_its_log_breaks_a_promise(site):
@@ -140,6 +143,7 @@ def test_pytest_judges_by_the_same_rules(tmp_path, monkeypatch):
                  "FAILED test_cases.py::test_passes_only_when_void",
                  "FAILED test_cases.py::test_dies",
                  "FAILED test_cases.py::test_hangs",
+                 "FAILED test_cases.py::test_its_command_crashes",
                  "FAILED test_cases.py::test_breaks_a_promise",
                  "ERROR test_cases.py::test_its_program_crashes",
                  "ERROR test_cases.py::test_its_log_breaks_a_promise"):
