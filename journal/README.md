@@ -253,6 +253,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | note | status |
 | --- | --- |
 | [A witness decides which trials in real time count](host-witness.md) | current |
+| [Did any judge get easier?](judging-the-judges.md) | current |
 
 `tools/journal-index.py` writes this page. Under its title, each note has a line such as
 `Area: guard. Status: current.`
