@@ -26,8 +26,10 @@ std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop
 std::vector<std::unique_ptr<server::Model>> connect_each(const Config& config, int slots,
                                                          io::Loop& loop);
 
-// Calls the model, and tells what went in and came out, or what does not match.
-Result<std::string> check(const Config& config, const Preview& wanted = {});
+// Calls the model, and tells what went in and came out, or what does not match. It refuses one that
+// takes `slowest` or more. The frame's way there and the plan's way back need the rest of a budget.
+Result<std::string> check(const Config& config, const Preview& wanted = {},
+                          Duration slowest = server::kLongestBudget - 25ms);
 
 // The median milliseconds of some sizes of batch, as `leash capacity --curve` takes them. They
 // include the decoding and the way to the model and back, during which a slot is taken too.

@@ -232,7 +232,8 @@ TEST_F(Triton, AServerThatTakesOnlyJsonIsNamedByTheCheckAndThenServes) {
   serve(talk_only_json);
   EXPECT_THAT(error_of(check(config_)), HasSubstr(R"(set model.tensors = "json")"));
   config_.tensors = Encoding::kJson;
-  EXPECT_TRUE(check(config_));
+  // Under a sanitizer, a picture in JSON takes longer than a model may.
+  EXPECT_EQ(error_of(check(config_, {}, 60s)), "no error");
   open();
   ASSERT_EQ(next(), "ready a");
   wire::Observation frame = observation_marked(0.1F);

@@ -71,20 +71,18 @@ std::vector<wire::Observation> frames_of_other_tasks(const Config& config) {
   return frames;
 }
 
-Result<std::string> check_time(const Config& config, Caller& caller) {
-  // The frame's way to the model and the plan's way back need the rest of the budget.
-  constexpr Duration kSlowestOfUse = server::kLongestBudget - 25ms;
+Result<std::string> check_time(const Config& config, Caller& caller, Duration slowest) {
   const Result<Duration> time = time_calls(config, caller, 1);
   if (!time) {
     return fmt::format("time     not known, since a made-up frame failed: {}\n",
                        time.error().message);
   }
-  if (*time < kSlowestOfUse) return fmt::format("time     {:.3g} ms for a frame\n", *time / 1.0ms);
+  if (*time < slowest) return fmt::format("time     {:.3g} ms for a frame\n", *time / 1.0ms);
   return fail(
       "the model takes {} ms for a frame, and cannot be used unless it takes under {}: a plan must "
       "start within {} ms of its frame, whatever expire_after_ms is. Use a faster GPU, a smaller "
       "model or picture, or fewer steps of denoising",
-      *time / 1ms, kSlowestOfUse / 1ms, server::kLongestBudget / 1ms);
+      *time / 1ms, slowest / 1ms, server::kLongestBudget / 1ms);
 }
 
 // As a server does before it joins, and again with two instructions.
@@ -194,7 +192,7 @@ bool takes_only_json(Config config, const Tensors& inputs) {
 }
 
 Result<std::string> call(const Config& config, Client& client, Caller& caller,
-                         const Tensors& inputs) {
+                         const Tensors& inputs, Duration slowest) {
   const Result<Caller::WarmUp> warm = caller.warm_up();
   if (!warm && !caller.was_answered() && takes_only_json(config, inputs)) {
     return fail(R"({}
@@ -206,7 +204,7 @@ It answers the same call in JSON: set model.tensors = "json")",
   std::string told = list("input", inputs) + list("output", warm->outputs) +
                      summarise(warm->output) + list_named(warm->output) +
                      tell_echoes(config, caller) + tell_load(warm->output.version());
-  told += TRY(check_time(config, caller));
+  told += TRY(check_time(config, caller, slowest));
   told += TRY(check_lag(config, caller, client.replica().width));
   told += TRY(check_batch(config, caller));
   return told + notes_on(warm->output);
@@ -214,7 +212,7 @@ It answers the same call in JSON: set model.tensors = "json")",
 
 }  // namespace
 
-Result<std::string> check(const Config& config, const Preview& wanted) {
+Result<std::string> check(const Config& config, const Preview& wanted, Duration slowest) {
   const std::unique_ptr<Client> client = make_client(config, {});
   Echoes echoes;
   Caller caller(config, *client, echoes);
@@ -222,7 +220,8 @@ Result<std::string> check(const Config& config, const Preview& wanted) {
   if (!inputs) return tl::unexpected(inputs.error());
   TRY(client->probe());
   const Result<std::string> lacking = client->compare_with_declared(*inputs);
-  const Result<std::string> told = lacking ? call(config, *client, caller, *inputs) : lacking;
+  const Result<std::string> told =
+      lacking ? call(config, *client, caller, *inputs, slowest) : lacking;
   if (!told) {
     return fail("{}{}\n{}", caller.was_answered() ? "" : lacking.value_or(""), told.error().message,
                 list("input", *inputs));
