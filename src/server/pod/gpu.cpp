@@ -49,7 +49,8 @@ void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
 }
 
 void Gpu::start_trial(Instant now) {
-  const bool has_slot = ready_ && std::ssize(runs_) < model_.capacity().slots;
+  const bool has_slot = model_.lead() > 0s ? free_slots(now) > 0
+                                           : ready_ && std::ssize(runs_) < model_.capacity().slots;
   if (!has_slot || !model_.start_trial(now, CallId{runs_made_ + 1})) return;
   runs_[CallId{++runs_made_}] = {.started = now, .cancel_at = now + kTrialBudget};
 }

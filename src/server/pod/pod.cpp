@@ -213,6 +213,9 @@ class Pod final : public Logic, private Gpu::Owner {
 
   // True if the GPU has taken a batch.
   bool feed(Instant now, Gpu& gpu) {
+    // A GPU whose calls go ahead may never fall idle.
+    if (gpu.model().lead() > 0s) offer_trial(now, gpu);
+    if (gpu.free_slots(now) == 0) return true;
     std::vector<std::list<PodRow>::iterator> rows;
     std::vector<Seat> seats;
     for (auto row = queue_.begin(); row != queue_.end(); ++row) {

@@ -35,7 +35,7 @@ void Rack::survey(Instant now) {
     if (gpu.standing == State::kHung) hung_slots_ += slots;
     if (!takes_rows(gpu)) continue;
     slots_ += slots;
-    worth_ += slots * worth_of(gpu.model().call_times());
+    worth_ += slots * worth_of(gpu.model());
   }
   choose_version();
 }
@@ -98,10 +98,12 @@ int Rack::usual_rows() const {
 
 Duration Rack::price_of(int rows) const { return time_of(usual_, rows) / rows; }
 
-double Rack::worth_of(CallTimes own) const {
+double Rack::worth_of(const MeasuredModel& model) const {
+  const CallTimes own = model.call_times();
   if (own.front() == 0s || usual_call() == 0s) return 1;
   const int rows = rows_in_step(own, usual_, usual_rows());
-  return to_seconds(price_of(usual_rows())) * rows / to_seconds(time_of(own, rows));
+  return to_seconds(price_of(usual_rows())) * rows /
+         to_seconds(model.period_of(time_of(own, rows)));
 }
 
 void Rack::describe(wire::Offer& offer) const {

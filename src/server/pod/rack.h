@@ -46,7 +46,7 @@ class Rack {
 
   void take_medians(Instant now);
   void choose_version();
-  [[nodiscard]] double worth_of(CallTimes own) const;
+  [[nodiscard]] double worth_of(const MeasuredModel& model) const;
 
   std::deque<Gpu> gpus_;
   FadingMean<> planned_;
