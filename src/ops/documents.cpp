@@ -39,6 +39,25 @@ Json json_of(const Finding& finding) {
   return {{"level", name_of(finding.level)}, {"cause", finding.cause}, {"words", finding.words}};
 }
 
+// A whole number, unless a pod has lent part of a slot.
+Json slots_json(double slots) {
+  const std::int64_t tenths = std::llround(10 * slots);
+  return tenths % 10 == 0 ? Json(tenths / 10) : Json(static_cast<double>(tenths) / 10);
+}
+
+Json pods_json(const Overview& fleet) {
+  Json list = Json::array();
+  for (const ServerState* server : fleet.servers) {
+    if (server->gpus() == 0) continue;
+    const bool is_heard = health_of(*server) != kServerUnheard;
+    list.push_back({{"name", as_text(server->name())},
+                    {"gpus", server->gpus()},
+                    {"gpus_serving", only_if(is_heard, server->gpus_serving())},
+                    {"health", kServerHealths[fleet.health_of(*server)]}});
+  }
+  return list;
+}
+
 Json relays_json(const Overview& fleet) {
   Json list = Json::array();
   for (const SilentRelay& relay : fleet.states.silent()) {
@@ -56,7 +75,7 @@ Json relays_json(const Overview& fleet) {
                     {"state", cut_off ? "cut_off" : state},
                     {"duty", word_for(kDuties, relay->duty())},
                     {"robots", robots},
-                    {"slots", slots},
+                    {"slots", slots_json(slots)},
                     {"busy_slots", busy},
                     {"load", rounded(relay->busy_share())},
                     {"keyring", text_or_null(relay->keyring_digest())},
@@ -184,7 +203,7 @@ Json pools_json(const auto& pools) {
     list.push_back({{"name", name},
                     {"servers", pool.servers},
                     {"slots", pool.slots},
-                    {"lent_slots", pool.lent},
+                    {"lent_slots", slots_json(pool.lent)},
                     {"busy_slots", pool.busy},
                     {"lost_slots", pool.lost}});
   }
@@ -201,8 +220,8 @@ Json json_of(const SiteSums& site) {
       {"metres_per_s", or_null(site.fleet->figures.metres_per_s)},
       {"fresh_share", or_null(site.fleet->figures.fresh_share)},
       {"wait_max_s", or_null(site.fleet->figures.wait_max_s)},
-      {"own_slots", only_if(seen, site.own_slots)},
-      {"borrowed_slots", only_if(seen, site.borrowed_slots)},
+      {"own_slots", only_if(seen, slots_json(site.own_slots))},
+      {"borrowed_slots", only_if(seen, slots_json(site.borrowed_slots))},
       {"slots_wanted", only_if(tells_demand(site.fleet->states), rounded(site.slots_wanted, 10))},
       {"planned_slots", only_if(named, rounded(site.terms.planned_slots(), 10))},
       {"reserved_slots", only_if(named, site.terms.reserved_slots())},
@@ -248,6 +267,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
+  status["pods"] = pods_json(fleet);
   add_versions({&fleet.states}, status);
   status["pools"] = pools_json(fleet.pools);
   status["builds"] = builds_json(fleet);

@@ -183,7 +183,7 @@ Exposition::Labels labels_of(const ServerState& server, std::size_t health) {
 
 void add_servers(Exposition& metrics, const RelayState& state) {
   for (const ServerState& server : state.servers()) {
-    if (server.lent() == 0) continue;
+    if (lent_by(server) == 0) continue;
     metrics.add("relay_servers", "Servers that lend this relay a slot.", 1,
                 labels_of(server, health_of(server)));
   }

@@ -75,10 +75,15 @@ std::size_t health_of(const ServerState& server) {
   return std::min<std::size_t>(server.health(), kServerUnheard - 1);
 }
 
-std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay) {
-  std::uint64_t lent = 0, busy = 0;
+double lent_by(const ServerState& server) {
+  return server.credit() > 0 ? std::min(server.credit(), 1e6F) : static_cast<double>(server.lent());
+}
+
+std::pair<double, std::uint64_t> slots_of(const RelayState& relay) {
+  double lent = 0;
+  std::uint64_t busy = 0;
   for (const ServerState& server : relay.servers()) {
-    lent += server.lent();
+    lent += lent_by(server);
     busy += server.busy();
   }
   return {lent, busy};

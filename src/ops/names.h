@@ -86,8 +86,10 @@ bool is_open(const RelayState& relay);
 bool wants_slots(const RelayState& relay);
 // An index into kServerHealths.
 std::size_t health_of(const ServerState& server);
+// In slots, of which a pod lends parts.
+double lent_by(const ServerState& server);
 // Those that are lent to the relay, and those of them that are at work.
-std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay);
+std::pair<double, std::uint64_t> slots_of(const RelayState& relay);
 
 // Such as "1 robot" and "12 robots".
 std::string counted(std::size_t count, std::string_view noun);

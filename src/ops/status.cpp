@@ -162,6 +162,14 @@ std::string pools_text(const Json& pools) {
   return text + '\n';
 }
 
+std::string pods_text(const Json& pods) {
+  if (pods.empty()) return "";
+  std::string text = row("Pod", {"GPUs", "serving", "health"});
+  for (const Json& pod : pods)
+    text += row(pod["name"], {pod["gpus"], pod["gpus_serving"], pod["health"]});
+  return text + '\n';
+}
+
 std::string to_text(const Json& status) {
   const Json& limited = status["robots_with_notes"]["limited"];
   std::string text = fmt::format(
@@ -175,7 +183,8 @@ std::string to_text(const Json& status) {
       listed(status["refusals"]), relays_text(status), models_text(status["models"]));
   text +=
       versions_text(status["versions"]) + shadows_text(status["shadows"], status["shadow_servers"]);
-  text += pools_text(status["pools"]) + row("Build", {"relays", "servers", "robots"});
+  text += pods_text(status["pods"]) + pools_text(status["pools"]) +
+          row("Build", {"relays", "servers", "robots"});
   for (const Json& build : status["builds"]) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],
                 {build["relays"], build["servers"], build["robots"]});

@@ -46,6 +46,14 @@ function showRelays(relays) {
       ...keyrings ? [html('span', { class: 'warn' }, relay.keyring ?? '–')] : []]));
 }
 
+function showPods(pods) {
+  byId('pods').hidden = pods.length === 0;
+  showTable('pods', ['Pod', 'GPUs', 'serving', 'health'], pods.map((pod) =>
+    [pod.name, number(pod.gpus),
+      html('span', { class: pod.gpus_serving === pod.gpus ? '' : 'bad' }, number(pod.gpus_serving)),
+      pod.health]));
+}
+
 function showModels(models) {
   const nameOf = (model) => model.version || '(none yet)';
   const bad = (count) => html('span', { class: count > 0 ? 'bad' : 'soft' }, number(count));
@@ -106,6 +114,7 @@ function showStatus(status) {
   showRobots('notes', status.robots_with_notes, 'notes');
   showRelays(status.relays);
   showModels(status.models);
+  showPods(status.pods);
   showVersions(status.versions);
   showShadows(status.shadows, status.shadow_servers);
   showRefusals('refusals', status.refusals);

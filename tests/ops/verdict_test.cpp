@@ -495,6 +495,32 @@ TEST_F(Verdict, ARelayThatHasAnsweredNeedsNoOtherHttpKey) {
   EXPECT_THAT(words_, testing::Not(HasSubstr("`http`")));
 }
 
+TEST_F(Verdict, APodsGpusThatAreOutOfServiceAreToldOf) {
+  const auto serve = [&](int gpus) {
+    first_servers(1, [&](ServerState& pod) {
+      pod.set_gpus(10);
+      pod.set_gpus_serving(gpus);
+    });
+  };
+  serve(10);
+  EXPECT_EQ(next_verdict(), "well none");
+  serve(9);
+  EXPECT_EQ(next_verdict(), "warning gpus_out");
+  EXPECT_THAT(words_, HasSubstr("1 of 29 GPUs is out of service, in s"));
+  EXPECT_EQ(next()["pods"][0]["gpus_serving"], 9);
+  serve(2);
+  EXPECT_EQ(next_verdict(), "fault gpus_out");
+  first_servers(1, [](ServerState& pod) { pod.set_silent_ms(3000); });
+  EXPECT_EQ(next_verdict(), "warning servers_unheard");
+  EXPECT_TRUE(next()["pods"][0]["gpus_serving"].is_null());
+}
+
+TEST_F(Verdict, PartsOfSlotsThatPodsLendAddUp) {
+  first_servers(20, [](ServerState& server) { server.set_lent(0); });
+  first_servers(3, [](ServerState& pod) { pod.set_credit(0.4F); });
+  EXPECT_EQ(next()["relays"][0]["slots"], 1.2);
+}
+
 TEST_F(Verdict, AShortPoolIsNotBlamedForASlowedModelOrForSlotsThatAreWithheld) {
   first_servers(20, [](ServerState& server) {
     server.set_lent(1);

@@ -87,7 +87,7 @@ ShortPool short_pool_of(const Overview& fleet) {
   for (const RelayState& relay : fleet.states.relays()) {
     double its = 0;
     for (const ServerState& server : relay.servers())
-      its += health_of(server) == 0 ? server.lent() : 0;
+      its += health_of(server) == 0 ? lent_by(server) : 0;
     lent += its;
     wanted += std::max<double>(its, relay.shortage().slots_wanted());
     pool.level = std::max(pool.level, relay.shortage().level());

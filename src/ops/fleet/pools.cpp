@@ -94,7 +94,7 @@ double most_elastic_slots(const States& states) {
     if (relay.site().has_max_slots()) cap = relay.site().max_slots();
     for (const ServerState& server : relay.servers()) {
       if (!server.shared() && !server.pool().empty()) return wire::kMostSiteSlots;
-      if (server.shared() && server.pool().empty()) taken += server.lent();
+      if (server.shared() && server.pool().empty()) taken += lent_by(server);
     }
   }
   return std::max(cap - taken, 1.0);
@@ -133,7 +133,7 @@ void add_loans(const States& states, std::map<std::string, PoolSums>& pools) {
     for (const ServerState& server : relay.servers()) {
       const auto pool = pools.find(pool_of(server));
       if (pool == pools.end()) continue;
-      pool->second.lent += server.lent();
+      pool->second.lent += lent_by(server);
       pool->second.busy += server.busy();
     }
   }
@@ -175,7 +175,7 @@ std::map<std::string, SlotsWanted> slots_wanted(const States& states) {
       const bool serves = health_of(server) == 0 || health_of(server) == kLate;
       heard[version] += server.slots();
       serving[version] += serves ? server.slots() : 0;
-      if (serves && server.pool().empty()) fixed[version] += server.lent();
+      if (serves && server.pool().empty()) fixed[version] += lent_by(server);
     }
   }
   const auto sum_of = [](const std::map<std::string, double>& by_version) {

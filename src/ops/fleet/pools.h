@@ -15,7 +15,7 @@ using Servers = std::span<const ServerState* const>;
 struct PoolSums {
   std::size_t servers = 0;  // That are heard.
   std::uint64_t slots = 0;
-  std::uint64_t lent = 0;
+  double lent = 0;
   std::uint64_t busy = 0;
   // Slots and replicas that fell silent, and that others have not made up for. Those that drained
   // were meant to go.

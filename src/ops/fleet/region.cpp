@@ -34,7 +34,7 @@ SiteSums sums_of(const std::string& name, Monitor& monitor) {
     if (relay.has_site()) site.terms = relay.site();
     for (const Wanted& wanted : relay.wanted()) site.slots_wanted += wanted.slots();
     for (const ServerState& server : relay.servers()) {
-      (server.shared() ? site.borrowed_slots : site.own_slots) += server.lent();
+      (server.shared() ? site.borrowed_slots : site.own_slots) += lent_by(server);
     }
   }
   return site;

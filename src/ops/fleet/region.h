@@ -43,8 +43,8 @@ struct SiteSums {
   const Overview* fleet = nullptr;
   Monitor* monitor = nullptr;
   SiteTerms terms;
-  std::uint64_t own_slots = 0;
-  std::uint64_t borrowed_slots = 0;
+  double own_slots = 0;
+  double borrowed_slots = 0;
   double slots_wanted = 0;
 
   [[nodiscard]] const std::vector<Finding>& findings() const { return monitor->findings(); }

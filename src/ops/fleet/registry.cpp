@@ -66,7 +66,8 @@ std::uint32_t lasted_ms(Instant now, bool is_so, std::uint32_t said_ms,
 auto authority(const ServerState& server, Instant heard) {
   const bool unheard = health_of(server) == kServerUnheard;
   return std::tuple(server.doubled(), !unheard, unheard ? heard : Instant(), server.leaving(),
-                    server.loan_is_new() ? 0 : server.lent(), server.health(), server.latency_ms());
+                    server.loan_is_new() ? 0 : lent_by(server), server.health(),
+                    server.latency_ms());
 }
 
 // Until this boot has driven a metre, or has outlasted the two before it.

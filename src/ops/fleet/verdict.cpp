@@ -301,6 +301,23 @@ class Judge {
   }
 
   // The level comes from all that are out of work, whatever the cause.
+  // A pod with no GPU in service is told of as any other server.
+  void judge_gpus() {
+    Names pods;
+    std::size_t all = 0;
+    std::size_t out = 0;
+    for (const ServerState* server : fleet_.servers) {
+      all += std::max(server->gpus(), 1U);
+      if (health_of(*server) != 0 || server->gpus_serving() >= server->gpus()) continue;
+      out += server->gpus() - server->gpus_serving();
+      pods.push_back(server->name());
+    }
+    if (out == 0) return;
+    add(fault_if(reaches(out, kFaultShare, all)), "gpus_out",
+        "{} out of service, in {}. That server's log and its leash_gpu_state say which.",
+        part_of(out, all, "GPU"), some_of(pods));
+  }
+
   void judge_servers() {
     const ServerNames names = sort_servers();
     const auto count = [&](auto... healths) { return (names.by_health[healths].size() + ...); };
@@ -324,6 +341,7 @@ class Judge {
           "a plan now.",
           part_of(names.untried.size(), all, "server"), some_of(names.untried));
     }
+    judge_gpus();
     if (out == 0 && !reaches(benched, kBenchedWarningShare, all)) return;
     const auto tell = [&](std::size_t health, std::string_view cause, std::string_view words) {
       if (count(health) == 0) return;

@@ -104,6 +104,9 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_model_version(view.model_version);
     server.set_health(static_cast<std::uint32_t>(view.health));
     server.set_lent(view.lent);
+    server.set_gpus(view.gpus);
+    server.set_gpus_serving(view.gpus_serving);
+    if (view.gpus > 0) server.set_credit(static_cast<float>(view.credit));
     server.set_busy(view.busy);
     server.set_latency_ms(view.latency / 1ms);
     server.set_silent_ms((snapshot.at - view.heard) / 1ms);
@@ -177,7 +180,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   std::erase_if(unlent_at_,
                 [&](auto& entry) { return snapshot.at - entry.second > kLoanIsNewFor; });
   for (ServerState& server : *state.mutable_servers()) {
-    if (server.lent() == 0) unlent_at_[server.name()] = snapshot.at;
+    if (lent_by(server) == 0) unlent_at_[server.name()] = snapshot.at;
     server.set_loan_is_new(unlent_at_.contains(server.name()));
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
     server.set_known_ms(registry_.servers().at(server.name()).state.known_ms());

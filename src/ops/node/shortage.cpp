@@ -67,7 +67,7 @@ void ShortageMeter::see(Instant now, Instant half_were_slow, RelayState& relay) 
   }
   sums_.seconds += step_s;
   for (const ServerState& server : relay.servers()) {
-    if (health_of(server) == 0) sums_.slot_seconds += step_s * server.lent();
+    if (health_of(server) == 0) sums_.slot_seconds += step_s * lent_by(server);
   }
   double longest_s = 0;
   const std::set<std::string> stood = std::exchange(sums_.told_to_stand, {});
