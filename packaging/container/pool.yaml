@@ -1,9 +1,11 @@
-# An elastic pool: each pod is one model, and a Leash server beside it. See docs/sites.md.
+# An elastic pool. Each Kubernetes pod is a Leash pod: four GPUs with a model each, and one server
+# before them. See docs/sites.md. For another number of GPUs, change `urls` and the containers alike.
 #
 #   kubectl create secret generic leash-pool --from-file=pool.key=zone-a.key
 #   kubectl apply -f pool.yaml
 #
-# Set both images first. It sets no `replicas`, which is left to your autoscaler.
+# Set both images first. The model must listen on $PORT.
+# It sets no `replicas`, which is left to your autoscaler.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -16,7 +18,12 @@ data:
     #relays = ["relay-a.example:7300"]
 
     [model]
-    url = "ws://127.0.0.1:8000"
+    urls = [
+      "ws://127.0.0.1:8000",
+      "ws://127.0.0.1:8001",
+      "ws://127.0.0.1:8002",
+      "ws://127.0.0.1:8003",
+    ]
     # Write what your model gives. These are right for `leash fake-model`.
     output = { kind = "velocities", step_ms = 100 }
     instruction.warm_up = "drive to x=1 y=0"
@@ -38,18 +45,23 @@ spec:
       automountServiceAccountToken: false
       securityContext: {fsGroup: 65532}
       containers:
-        - name: model
+        - &model
+          name: model-0
+          env: [{name: PORT, value: "8000"}]
           image: models.example/navigation:1
           resources:
             limits: {nvidia.com/gpu: 1}
           # This paces a rollout, and depends on nothing outside the pod.
           # Only a command can reach a model that listens on loopback.
           readinessProbe:
-            exec: {command: [bash, -c, "exec 3<>/dev/tcp/127.0.0.1/8000"]}
+            exec: {command: [bash, -c, "exec 3<>/dev/tcp/127.0.0.1/$PORT"]}
           # The model must outlive the calls that the server finishes as it drains.
           lifecycle:
             preStop:
               exec: {command: [sleep, "4"]}
+        - {<<: *model, name: model-1, env: [{name: PORT, value: "8001"}]}
+        - {<<: *model, name: model-2, env: [{name: PORT, value: "8002"}]}
+        - {<<: *model, name: model-3, env: [{name: PORT, value: "8003"}]}
         - name: leash
           image: images.example/leash:1
           args: [server, /run/leash/config/server.toml]

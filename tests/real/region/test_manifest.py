@@ -4,6 +4,7 @@ import signal
 import socket
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import yaml
@@ -16,7 +17,7 @@ def test_a_pod_lives_with_no_model_or_relay_and_takes_a_renewed_secret(make_site
     run("mount", "-t", "tmpfs", "tmpfs", "/run")
     config, deployment = yaml.safe_load_all((ROOT / "packaging/container/pool.yaml").read_text())
     pod = deployment["spec"]["template"]["spec"]
-    model, leash = pod["containers"]
+    *models, leash = pod["containers"]
     mounts = {mount["name"]: Path(mount["mountPath"]) for mount in leash["volumeMounts"]}
     for folder in mounts.values():
         folder.mkdir(parents=True)
@@ -45,10 +46,14 @@ def test_a_pod_lives_with_no_model_or_relay_and_takes_a_renewed_secret(make_site
     assert get(http, "/readyz")[0] != 200
 
     # Only a command runs inside the pod, and so reaches a model on loopback.
-    model_probe = model["readinessProbe"]["exec"]["command"]
-    assert subprocess.run(model_probe, capture_output=True).returncode != 0
-    site.spawn("model", LEASH, "fake-model", "openpi", "--port", 8000)
-    assert wait_for(lambda: subprocess.run(model_probe, capture_output=True).returncode == 0, 30)
+    for model in models:
+        env = os.environ | {one["name"]: one["value"] for one in model["env"]}
+        probe_model = partial(subprocess.run, model["readinessProbe"]["exec"]["command"], env=env,
+                              capture_output=True)
+        assert probe_model().returncode != 0
+        site.spawn(model["name"], LEASH, "fake-model", "openpi", "--port", env["PORT"])
+        assert wait_for(lambda: probe_model().returncode == 0, 30)
+    assert wait_for(lambda: site.said("pod").count("the model is ready") == len(models), 30)
     mount_secret("..2", site.addresses[0])
     assert wait_for(lambda: get(http, "/readyz")[0] == 200, 30), site.said("pod")
     assert f"server pool:{socket.gethostname()} started" in site.said("pod")
