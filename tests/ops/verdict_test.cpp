@@ -510,6 +510,7 @@ TEST_F(Verdict, APodsGpusThatAreOutOfServiceAreToldOf) {
   EXPECT_EQ(next()["pods"][0]["gpus_serving"], 9);
   serve(2);
   EXPECT_EQ(next_verdict(), "fault gpus_out");
+  now_ += 5s;
   first_servers(1, [](ServerState& pod) { pod.set_silent_ms(3000); });
   EXPECT_EQ(next_verdict(), "warning servers_unheard");
   EXPECT_TRUE(next()["pods"][0]["gpus_serving"].is_null());
