@@ -169,10 +169,27 @@ It answers a call that has no {}. If that input is what it cannot take, add "req
   return WarmUp{std::move(outputs), std::move(output)};
 }
 
+// A server ends each batch with one of a few old frames, for whose decoding all rows would wait.
+std::vector<Result<Tensors>> Caller::inputs_of(std::span<const wire::Observation> rows,
+                                               Duration budget) {
+  constexpr std::size_t kMostKnownRows = 16;
+  if (early_ == nullptr || rows.size() == 1 || !config_.budget.name.empty())
+    return make_rows(config_, rows, budget, early_);
+  std::string last = rows.back().SerializeAsString();
+  if (const auto known = known_rows_.find(last); known != known_rows_.end()) {
+    std::vector inputs = make_rows(config_, rows.first(rows.size() - 1), budget, early_);
+    inputs.push_back(known->second);
+    return inputs;
+  }
+  std::vector inputs = make_rows(config_, rows, budget, early_);
+  if (known_rows_.size() == kMostKnownRows) known_rows_.clear();
+  known_rows_.emplace(std::move(last), inputs.back());
+  return inputs;
+}
+
 Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> rows,
                                             Duration timeout, std::optional<Duration> budget) {
-  const std::vector<Result<Tensors>> inputs =
-      make_rows(config_, rows, budget.value_or(timeout), early_);
+  const std::vector<Result<Tensors>> inputs = inputs_of(rows, budget.value_or(timeout));
   std::vector<const Tensors*> members;
   for (const Result<Tensors>& row : inputs) {
     if (row) members.push_back(&*row);

@@ -1,6 +1,7 @@
 // Puts rows to a model over one Client, and ties each part of the reply to its row.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -47,6 +48,7 @@ class Caller {
 
  private:
   [[nodiscard]] Tensors join(std::span<const Tensors* const> rows, bool with_id) const;
+  std::vector<Result<Tensors>> inputs_of(std::span<const wire::Observation> rows, Duration budget);
   // A call of the warm-up. Nothing yet shows whose its reply is, so its connection ends with it.
   Result<Reply> try_out(const Tensors& inputs);
   Result<bool> echoes_uneven_state(bool with_id);
@@ -57,7 +59,8 @@ class Caller {
   Client& client_;
   Echoes& seen_;
   EarlyInputs* early_;
-  std::string version_;  // In the warm-up.
+  std::map<std::string, Result<Tensors>> known_rows_;  // By their whole bytes.
+  std::string version_;                                // In the warm-up.
   Echoes::Names echoes_;
   bool was_answered_ = false;
   bool was_busy_ = false;

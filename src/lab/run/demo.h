@@ -29,7 +29,8 @@ struct DemoCase {
 
 inline constexpr std::array<DemoCase, 3> kDemoCases{{
     {"fast-model", "A 72 ms model that batches drives the whole fleet smoothly.", 500ms, 8,
-     "median_ms = 72\ntail_from_ms = 93\ncancel_step_ms = 0\nbatch = 16\nbatch_cost = 0.13"},
+     "median_ms = 72\ntail_from_ms = 93\ncancel_step_ms = 0\nbatch = 16\nbatch_cost = 0.13\n"
+     "pod = 10"},
     {"expiry-500", "A 350 ms model leaves plans little time, so robots creep in turns.", 500ms, 2,
      ""},
     {"expiry-1500", "That model keeps all robots driving, if plans may be 1.5 s old.", 1500ms, 2,

@@ -115,9 +115,10 @@ class RemoteModel final : public server::Model {
     return sample_observation(config_, number);
   }
 
+  // A call that comes a little early only waits, but for one that comes late the GPU idles.
   [[nodiscard]] Duration lead() const override {
     const bool has_spare = !config_.pod.empty() && count(State::kReady) > 1;
-    return has_spare && way_.get() >= kLeastWay ? way_.get() : 0us;
+    return has_spare && way_.get() >= kLeastWay ? way_.get() + way_spread_.get() : 0us;
   }
 
   int stated_width() override {
@@ -154,8 +155,11 @@ class RemoteModel final : public server::Model {
   }
 
   void note_way(std::size_t slot) {
-    if (const std::optional state = slots_[slot].state())
-      way_.add(std::min(state->way, kLongestWay), kCallsInWay);
+    const std::optional state = slots_[slot].state();
+    if (!state) return;
+    const Duration way = std::min(state->way, kLongestWay);
+    way_.add(way, kCallsInWay);
+    way_spread_.add(abs(way - way_.get()), kCallsInWay);
   }
 
   // The slots may have reached several, behind one address.
@@ -333,6 +337,7 @@ class RemoteModel final : public server::Model {
                      [this] { on_no_answer("it has answered nothing for model.timeout_s"); }};
   io::Timer recheck_{loop_, [this] { recheck(); }};
   FadingMean<Duration> way_;  // Of a call, outside the model.
+  FadingMean<Duration> way_spread_;
   Echoes echoes_;
   const std::shared_ptr<EarlyInputs> early_;
   const std::string who_ = config_.pod.empty() ? "" : config_.url.text() + ": ";  // For the log.
