@@ -75,7 +75,11 @@ def test_robots_drive_on_whichever_gpu_is_left(site, how):
 
 def test_a_gpu_that_reloads_plans_only_for_robots_that_may_have_its_version(site):
     def gpu():
-        model = Kserve(slow(0.03, lambda: steady(0.5 if model.version == "v1" else -0.5)), "v1")
+        def policy(inputs):
+            """A call keeps the version that it began with, as its reply does."""
+            return slow(0.03, steady(0.5 if model.version == "v1" else -0.5))(inputs)
+
+        model = Kserve(policy, "v1")
         return model
 
     def reload(model):
