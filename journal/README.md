@@ -99,6 +99,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [One host for the robot, and processors that take time](one-host.md) | current |
 | [One scenario on many machines](real-machines.md) | current |
 | [Places, lines and paths in the lab](places.md) | current |
+| [Pods in the lab](pods-in-the-lab.md) | current |
 | [Shared radios in the lab](shared-radios.md) | current |
 | [Sizing a pool by simulating a sample](capacity.md) | current |
 | [The audit states rules, and reads one robot at a time](audit.md) | current |

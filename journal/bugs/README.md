@@ -501,6 +501,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
 | [A model that lagged by one call drove robots on each other's plans](lagging-model-crosses-plans.md) | fixed |
+| [A model that wants a bearer token could not be reached over openpi's protocol](bearer-token-refused.md) | fixed |
 | [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
 | [A model with no echo and two versions behind a balancer never served](two-versions-behind-balancer.md) | fixed |
 | [A model's computer that died in a warm-up cost two minutes](lost-host-in-warm-up.md) | fixed |
