@@ -9,10 +9,10 @@ A model that wrote none of the changes read what happened to tests, checks, spec
 
 | what | how it showed | now |
 | --- | --- | --- |
-| A void trial excused motion that no stall explains. The audit of a log knows nothing of holds, revoked keys or whose plan it was. | A robot that had to stand drove 0.39 m under stalls, and the test said `NO VERDICT`. | About 55 assertions say `BROKEN PROMISE`. |
+| A void trial excused motion that no stall explains. The audit of a log knows nothing of holds, revoked keys or whose plan it was. | A robot that had to stand drove 0.39 m under stalls, and the test said `NO VERDICT`. | About 60 assertions say `BROKEN PROMISE`. |
 | A void trial excused the crash of a command, such as `leash order` or the audit itself, and of a child under `EXPECT_EXIT`. | A command that died by `SIGSEGV` gave `NO VERDICT`. | Both bind. |
 | `./dev test` ignored a lane that died. | With stub steps, the lane of `tests/real` was killed, and the status was 0. With a build's lane killed, the run never ended. | Each lane's status counts. |
-| `bench/upgrade.py` told each robot of all six relays, and no longer of three. | Read. Orders need that only of relays and servers. | Three again. |
+| `bench/upgrade.py` told each robot of all six relays, and no longer of three. | Read. Orders need that only of relays and servers. | Three again, and the upgrade passes both ways. |
 
 An assertion binds if its failure is a wrong motion at any timing: the restraint stood before the robot started, or the robot had shown it.
 One that says "it stands a second after the press" does not, since a stall can delay the press. Nor do the timed stops of `tests/real/timeouts`,
@@ -34,9 +34,12 @@ Binding made no test flaky. The 45 cases in `tests/real` all reached their end a
 | `leash order model` no longer needs every site | It names the site that it missed, and exits with 5. |
 | A model must remember no earlier call | The promises needed that before, and did not say so. Servers now test for it, and the manual lists what they can miss. |
 | The audit, the search and the outside check know persons and pods | Each new branch needs a person or a pod in the scenario. A person's command must match that person's record, as a plan must match an answer. |
+| 0.4.0's exported table gains an empty last column | Every older byte is still compared. |
+| One test of JSON tensors gives the check 60 s | The check had no limit on time before, and another test has the real one. |
 
 ## What is left
 
+- A simulated person gives way only when done with the robot. So neither the audit nor the outside check can tell giving way from handing back.
 - A test that fails often waits out its patience, so it is longer, and likelier to meet a stall, than one that passes. A rare hang can therefore be tried again.
   The log keeps `which failed` for each such trial.
 - In the C++ suites with no audit, only the marked assertions bind.
