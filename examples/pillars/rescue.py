@@ -19,8 +19,10 @@ with leash.Desk(sys.argv[1], [sys.argv[2]]) as desk:
         desk.watch(queue[0]["robot"], timeout=60)
         desk.take(why="it cannot see glass", timeout=60)
         for v, w, seconds in MOVES:
-            end = time.monotonic() + seconds
-            while time.monotonic() < end:
+            while seconds > 0:
+                began = time.monotonic()
                 desk.drive(desk.picture(timeout=60), v, w)
+                if desk.state()["moves"]:  # It stands for some seconds after its last jam.
+                    seconds -= time.monotonic() - began
         desk.hand_back(timeout=60)
         print(queue[0]["robot"], "was driven out, and handed back", flush=True)

@@ -21,7 +21,7 @@ constexpr std::size_t kSightTaskBytes = 200;
 wire::Envelope Onlookers::on_gaze(Instant now, const wire::Gaze& gaze) {
   std::erase_if(onlookers_, [&](const auto& one) { return one.second.heard < now - kGazeLasts; });
   const auto boot = static_cast<std::uint64_t>(pilot_.settings().boot);
-  Onlooker& onlooker = onlookers_[{gaze.by(), gaze.desk()}];
+  Onlooker& onlooker = onlookers_.try_emplace({gaze.by(), gaze.desk()}, Onlooker{now}).first->second;
   onlooker.heard = now;
   onlooker.seen = gaze.boot() == boot ? wire::to_instant(gaze.seen_us()) : Instant::min();
   if (onlooker.logged <= now - kLookIsLoggedEach) {
@@ -70,14 +70,14 @@ void Onlookers::send_frame(Instant now, RelayLink& relay, const CameraFrame& fra
 }
 
 bool Onlookers::wants_still(Instant now, const RelayLink& relay, Instant captured) const {
-  bool is_lacked = false;
-  Duration gap = kStillGap;
-  for (const Onlooker& one : std::views::values(onlookers_)) {
-    if (one.heard < now - kGazeLasts) continue;
-    is_lacked |= one.seen < captured;
-    if (one.seen < sent_) gap = kStillIsLostAfter;
-  }
-  return is_lacked && now - gap >= sent_at_ && !relay.courier.busy();
+  // A desk takes no frame that is older than a still, as one of several cameras can be.
+  const bool is_driven = driver_heard_ >= now - kGazeLasts;
+  const auto is_due = [&](const Onlooker& one) {
+    const bool awaits_last = is_driven || (one.since <= sent_at_ && one.seen < sent_);
+    return one.heard >= now - kGazeLasts && one.seen < captured &&
+           now - (awaits_last ? kStillIsLostAfter : kStillGap) >= sent_at_;
+  };
+  return !relay.courier.busy() && std::ranges::any_of(std::views::values(onlookers_), is_due);
 }
 
 void Onlookers::send_still(Instant now, RelayLink& relay, Instant captured, std::string_view jpeg) {

@@ -31,6 +31,7 @@ class Onlookers {
 
  private:
   struct Onlooker {
+    Instant since;
     Instant heard;
     Instant logged = Instant::min();
     Instant seen;  // The capture of its newest picture.

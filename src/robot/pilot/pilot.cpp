@@ -537,7 +537,7 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
 
 std::string Pilot::describe_own_hindrance(Instant now) const {
   const log::Hindrance::Reason why = own_hindrance(now);
-  if (why == log::Hindrance::NONE) return "";
+  if (why == log::Hindrance::NONE || why == log::Hindrance::BLOCKED) return "";
   const std::string words(log::describe(why));
   return stops() == 0 || restraints_.empty() ? words : words + ": " + restraints_.substr(0, 400);
 }

@@ -173,7 +173,7 @@ class Pilot {
   [[nodiscard]] wire::Motion motion(Instant now) const;
   // Why they would be, of the causes that lie in the robot itself.
   [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
-  // Empty if there is none.
+  // Empty if there is none that would keep a person from driving.
   [[nodiscard]] std::string describe_own_hindrance(Instant now) const;
   // That one, and all that stand beside it.
   [[nodiscard]] log::Reasons own_hindrances(Instant now) const;
