@@ -64,3 +64,35 @@ Three jams stop a robot until it gets a task anew. That has a cost: a collision 
 - The search found that a relay passed a person's plans to a robot under another hold. The robot refused them, but the orders promise that none is sent. The relay now counts the holds.
 - The simulator's relays confirmed no takeover, since they had no operator in their keyring. The audit's rule begins at a confirmation, so it passed every run without judging any. Each test now requires a confirmation.
 - A desk that had handed back still showed its own takeover as another's, until the robot's next answer. A simulated person took the robot "from" that, and so from the real owner. Handing back now ends only once the robot says so.
+
+## Figures
+
+In the simulator, one robot of three is driven at 0.5 m/s for 28 s, by a camera of 15 Hz. Each is one seed.
+
+| round trip, ms | 0 | 250 | 350 | 400 | 430 | 450 |
+| --- | --- | --- | --- | --- | --- | --- |
+| share driven of what was asked | 1.00 | 1.00 | 1.00 | 1.00 | 0.97 | 0.04 |
+| from the request until confirmed, ms | 60 | 560 | 760 | 860 | 940 | 960 |
+
+With 2% loss, a camera of 30 ms and syncs of 8 ms, the share is 1.00 at 350 ms and 0.07 at 400. The death of the steering relay cost the person no distance.
+Taking over is two round trips and 60 ms, so it passes 0.5 s at a round trip of 220 ms. The first trip only fetches the order's id, which a desk could ask for while it looks.
+
+As real processes on one machine, taking over and handing back each took about 50 ms, and a whole `leash look` 40 ms. A second look at once took 500 ms, since the robot still awaited the first desk's receipt. It now waits only for desks that the picture was sent to.
+
+Robots and relays of 505061d9 were mixed in as real processes. An old robot could be neither seen nor taken. A robot stood once both relays were old, and once it was itself put back, and in both cases the order outlasted that. The old `leash log` refused format 4.
+
+Two targets are missed:
+
+- **A person's pictures do not come first on a line.** Four other robots share a line with one driver, whose desk is beyond it. At 20 Mbit/s nobody loses. At 8 Mbit/s the person drives 35% of what was asked, and the others 20 m in place of 54.
+- **A hundred persons at once cost the other 300 robots 5.1%,** against the same hundred under a hold, with the default pool, in one seed. The aim is 2%. The cause was not traced. The relay passes on 1,500 pictures a second, and each of the hundred orders goes to every robot and server.
+
+## What is left
+
+1. Book a driver's pictures in `Airtime` before the turns, and let the relay tell the robot how many to send. A driver needs one only every 500 ms less the lag and a margin, and gets every frame. That should help with both misses.
+2. Hubs. A relay shows a desk only the robots of its key's site, but no test drives a customer's robot, and a simulated person has no customer's key.
+3. A desk with a key for a whole region reads every site each second while it has no robot. That was not tried with more than one site.
+4. Only the main camera is shown.
+5. After a second jam in a row, a scripted rescue of the example's robot ended in the latched fault `base_overran`. That may be the known bug of robots that are moved after two blocked starts. It was not traced.
+6. The lapse after a person lets go is logged as a frame with no answer.
+7. The 10 s before a robot is found stuck still count as metres.
+8. `leash.Desk` and `leash desk` have not been tried by anyone who did not write them.

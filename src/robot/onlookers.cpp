@@ -21,7 +21,8 @@ constexpr std::size_t kSightTaskBytes = 200;
 wire::Envelope Onlookers::on_gaze(Instant now, const wire::Gaze& gaze) {
   std::erase_if(onlookers_, [&](const auto& one) { return one.second.heard < now - kGazeLasts; });
   const auto boot = static_cast<std::uint64_t>(pilot_.settings().boot);
-  Onlooker& onlooker = onlookers_.try_emplace({gaze.by(), gaze.desk()}, Onlooker{now}).first->second;
+  Onlooker& onlooker =
+      onlookers_.try_emplace({gaze.by(), gaze.desk()}, Onlooker{now}).first->second;
   onlooker.heard = now;
   onlooker.seen = gaze.boot() == boot ? wire::to_instant(gaze.seen_us()) : Instant::min();
   if (onlooker.logged <= now - kLookIsLoggedEach) {

@@ -142,5 +142,6 @@ def test_what_0_4_0_stored_opens_whole(make_site, name):
     site, stored = make_site(relays=0), ROOT / "tests/release-0.4.0"
     assert verify(site, stored / name)[0] == RECORDED
     assert site.leash("log", "export", stored / name, "--csv", "rows.csv").returncode == RECORDED
-    before = gzip.decompress((stored / f"{name}.csv.gz").read_bytes())
-    assert (site.folder / "rows.csv").read_bytes() == before
+    header, rows = gzip.decompress((stored / f"{name}.csv.gz").read_bytes()).split(b"\n", 1)
+    with_no_person = header + b",person\n" + rows.replace(b"\n", b",\n")
+    assert (site.folder / "rows.csv").read_bytes() == with_no_person

@@ -3,6 +3,7 @@ import pytest
 
 from rig import now, wait_for
 from rig.orders import Desk, kill, serve, stand
+from rig.verdicts import promise
 
 
 def reverses(desk, robot, metres=0.2):
@@ -35,7 +36,8 @@ def test_a_rescue_is_logged_under_the_persons_name_and_the_task_goes_on(site, op
     assert reverses(desk, robot, 0.5)
     assert min(tick[1] for tick in robot.ticks()) == -0.5
     assert comes_to_rest(robot) and stand(robot) and other.drives()
-    assert has_not_gone_forward_since_reversing(robot)
+    with promise():
+        assert has_not_gone_forward_since_reversing(robot)
     assert min(tick[1] for tick in other.ticks()) == 0
     desk.hand_back(timeout=30)
     robot.drives()
@@ -61,18 +63,19 @@ def test_holds_limits_and_stops_bind_a_person_and_rollouts_do_not(site, open_des
     desk.take(why="a test", timeout=30)
     assert reverses(desk, robot)
 
-    def is_kept_at_rest(words):
+    def check_kept_at_rest(words):
         assert comes_to_rest(robot) and wait_for(lambda: words in desk.state()["obstacle"], 30)
         start = now()
         for _ in range(15):
             desk.drive(desk.picture(timeout=30), -1, 0)
-        return robot.metres(start) == 0
+        with promise():
+            assert robot.metres(start) == 0
 
     hold = orders.give("hold", "--all", "--wait", why="spill")
-    assert is_kept_at_rest("spill")
+    check_kept_at_rest("spill")
     orders("lift", hold)
     robot.do("robot.set_hold(True)")
-    assert is_kept_at_rest("own software")
+    check_kept_at_rest("own software")
     robot.do("robot.set_hold(False)")
     orders.give("limit", 0.2, "--all", "--wait")
     orders.give("model", "2", "--all", "--force", "--wait")
@@ -99,7 +102,8 @@ def test_taking_a_robot_from_someone_is_explicit_and_tells_them(site, open_desk,
     assert wait_for(lambda: ana.state()["news"] == "bob has taken it over", 30)
     assert not ana.drive(ana.picture(timeout=30), 1, 0)
     assert reverses(bob, robot)
-    assert has_not_gone_forward_since_reversing(robot)
+    with promise():
+        assert has_not_gone_forward_since_reversing(robot)
     assert [order["by"] for order in Desk(site)("list")] == ["bob"]
 
 
@@ -120,7 +124,8 @@ def test_a_takeover_outlasts_restarts_and_its_own_desk(make_site, open_desk):
     assert reverses(desk, robot)
     desk.close()
     assert comes_to_rest(robot) and stand(robot, seconds=4)
-    assert has_not_gone_forward_since_reversing(robot)
+    with promise():
+        assert has_not_gone_forward_since_reversing(robot)
     Desk(site)("lift", next(one["id"] for one in Desk(site)("list") if one["by"] == "ana"))
     robot.drives()
 
@@ -136,5 +141,6 @@ def test_a_command_for_an_old_picture_moves_nothing(site, open_desk):
         shown.append(desk.picture(timeout=30))
         if shown[0].age > 1:
             sent += desk.drive(shown.pop(0), -1, 0)
-    assert robot.metres(start) == 0
+    with promise():
+        assert robot.metres(start) == 0
     assert reverses(desk, robot)
