@@ -292,8 +292,8 @@ class Pod final : public Logic, private Gpu::Owner {
   }
 
   // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
-  static void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row,
-                           const RowOutput& output, Duration took) {
+  void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row,
+                    const RowOutput& output, Duration took) {
     const std::size_t rows = run.rows.size();
     const std::string& robot = row.answer.robot();
     if (!output && output.error().kind == Failure::kRejected && run.gpu_is_sound) {
@@ -303,8 +303,10 @@ class Pod final : public Logic, private Gpu::Owner {
       if (row.seat.alone) tab.meter.charge(took);
     } else if (output) {
       tab.suspects.on_answered(robot);
-    } else if (rows > 1 || output.error().kind != Failure::kBusy) {
-      // The search for a bad row may have run out of time.
+    } else if (output.error().kind != Failure::kBusy ||
+               took > 2 * time_of(rack_.usual(), static_cast<int>(rows))) {
+      // A row is left unanswered if the search for a bad one runs out of time. Far more often it is
+      // the proof that withholds a batch, at no robot's fault.
       tab.suspects.on_failed(robot);
     }
   }
