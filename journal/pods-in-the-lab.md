@@ -30,11 +30,11 @@ The same class replaced the one that woke the fake model in `leash run`. That on
 
 Drawing `pod` in today's trials would have changed every seed that is cited anywhere. So pods have three properties of their own, and the outside check a part.
 
-| on the first pod that drove | failed | on the one that landed | failed |
-| --- | --- | --- | --- |
-| `pods` | 4 of 60 | `pods` | 5 of 100 |
-| `pooling` | 6 of 16 | `pooling` | 2 of 16 |
-| `bad-gpu` | 1 of 16 | `bad-gpu` | 3 of 16 |
+| trials that failed | the first pod that drove | a later one |
+| --- | --- | --- |
+| `pods` | 4 of 60 | 5 of 100 |
+| `pooling` | 6 of 16 | 2 of 16 |
+| `bad-gpu` | 1 of 16 | 3 of 16 |
 
 No promise broke. `pooling` found fleets that lost half of their metres or more by forming pods. `bad-gpu` found that one GPU which rejects every frame cost a pod of ten 64% of its metres.
 [The manual](../docs/scenarios.md#the-search) has today's counts.
