@@ -132,6 +132,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [A pod sends each GPU's next call ahead](sending-ahead.md) | current |
 | [Adapters: one connection for each slot, thrown away when in doubt](model-adapters.md) | current |
 | [Fitting plans to the robot](fitted-plans.md) | current |
 | [GR00T's adapter, and what each adapter costs](groot.md) | current |
