@@ -29,6 +29,7 @@ The book, the quorum and `spec/orders.pml` did not change. Relays withhold the m
 
 **Taking a robot from someone gives a new order first, and lifts the old once the robot has both.** The first idea was that a contested desk simply lifts its rival. Two desks that did so at once would lift each other, and the model would drive.
 A desk now lifts only orders that it saw before it gave its own. Two orders cannot each precede the other, so one always survives. For the same reason no desk backs off by itself.
+The first page did have a button to give way. Another tester pressed it at both desks, and the model drove. A contested desk can now only leave the robot, or take it from the other.
 
 **A change of driver begins the instruction anew.** That already ends the lease and voids every earlier frame, so the guard needed only one more comparison, of the plan's driver. A person gets an instruction with no text if there is no task.
 
@@ -84,7 +85,7 @@ Robots and relays of 505061d9 were mixed in as real processes. An old robot coul
 Two targets are missed:
 
 - **A person's pictures do not come first on a line.** Four other robots share a line with one driver, whose desk is beyond it. At 20 Mbit/s nobody loses. At 8 Mbit/s the person drives 35% of what was asked, and the others 20 m in place of 54.
-- **A hundred persons at once cost the other 300 robots 5.1%,** against the same hundred under a hold, with the default pool, in one seed. The aim is 2%. The cause was not traced. The relay passes on 1,500 pictures a second, and each of the hundred orders goes to every robot and server.
+- **A hundred persons at once cost the other 300 robots 5.1% and 5.4%,** in two seeds, against the same hundred under a hold, with the default pool. The aim is 2%. The cause was not traced. The relay passes on 1,500 pictures a second, and each of the hundred orders goes to every robot and server.
 
 ## What is left
 
@@ -95,4 +96,4 @@ Two targets are missed:
 5. After a second jam in a row, a scripted rescue of the example's robot ended in the latched fault `base_overran`. That may be the known bug of robots that are moved after two blocked starts. It was not traced.
 6. The lapse after a person lets go is logged as a frame with no answer.
 7. The 10 s before a robot is found stuck still count as metres.
-8. `leash.Desk` and `leash desk` have not been tried by anyone who did not write them.
+8. Words. A look with another site's key waits 5 s and exits with 5, not 2. Status calls a robot that was left standing `parked`. A driver whose key is revoked still reads `driving`, beside the obstacle.

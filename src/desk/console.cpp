@@ -16,8 +16,7 @@ Console::Console(io::Loop& loop, const control_room::Access& access)
 
 View Console::view() const {
   View view = desk_.view(loop_.clock().now());
-  if (view.phase == Phase::kSeeking && !view.is_unknown && !warning_.empty())
-    view.obstacle += "; " + warning_;
+  if (!view.is_heard && !view.is_unknown && !warning_.empty()) view.obstacle += "; " + warning_;
   return view;
 }
 

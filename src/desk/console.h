@@ -23,7 +23,7 @@ class Console {
   }
   // As the Desk's, with what the network knows of a relay's silence, such as a key that it refused.
   [[nodiscard]] View view() const;
-  [[nodiscard]] auto queue() const { return desk_.queue().list(loop_.clock().now()); }
+  [[nodiscard]] auto queue() const { return desk_.queue(loop_.clock().now()); }
 
  private:
   struct Reschedule {

@@ -52,6 +52,7 @@ Desk::Desk(std::string name, const orders::Seeds& seeds, wire::Network& network,
       messenger_(seeds, network),
       random_(seed),
       wall_clock_(std::move(wall_clock)) {
+  for (const std::string& site : sites_) relays_[site];
   messenger_.on_other = std::bind_front(&Desk::on_message, this);
 }
 
@@ -71,7 +72,7 @@ Result<> Desk::watch(Instant now, const std::string& robot) {
   if (!sighting_ || site != site_ || name != sighting_->robot()) {
     if (own_ && own_->is_returned) return fail("{} is still being handed back", shown_name_);
     end_takeover(own_ ? shown_name_ + " stands until somebody hands it back" : "");
-    if (std::exchange(site_, site) != site) relays_.clear();
+    site_ = site;
     shown_name_ = robot;
     sighting_.emplace(name, random_());
     next_gaze_ = now;
@@ -95,7 +96,10 @@ Result<> Desk::take(Instant now, const Taking& taking) {
   attend(now);
   const View before = view(now);
   if (before.phase == Phase::kHandingBack) return fail("it is still being handed back");
-  if (own_ && before.phase != Phase::kContested) return {};
+  const bool is_same =
+      own_ && std::cmp_equal(own_->order.takeover_um_s(), in_millionths(taking.top_m_s));
+  if (is_same && before.phase != Phase::kContested) return {};
+  if (before.phase == Phase::kTaking) return fail("it is still being taken, at another top speed");
   // So no order is given for a robot that is too old to be driven, or is no robot.
   if (!sighting_->is_heard(now)) return fail("{}", before.obstacle);
   if (!before.others.empty() && !taking.from_others) {
@@ -118,6 +122,9 @@ Result<> Desk::take(Instant now, const Taking& taking) {
 
 Result<> Desk::hand_back(Instant now) {
   if (!own_) return fail("this desk has taken no robot; take it over first");
+  // If each gave way to the other, the model would get the robot.
+  if (phase(now) == Phase::kContested)
+    return fail("someone else has taken it too; leave it to them, or take it from them first");
   attend(now);
   own_->is_returned = true;
   // With no id, its order has gone nowhere.
@@ -166,12 +173,14 @@ View Desk::view(Instant now) const {
   const wire::Sight& word = sighting_->word();
   const bool heard = sighting_->is_heard(now);
   view.is_heard = heard;
-  view.is_unknown = !heard && sighting_->is_unknown_to(now, relays_);
+  view.is_unknown = !heard && sighting_->is_unknown_to(now, relays_.at(site_));
   view.confirmed = view.phase == Phase::kDriving && own_->durable;
   for (const auto& takeover : word.takeovers()) {
     if (!own_ || takeover.id() != own_->id()) view.others.push_back(takeover.by());
   }
-  view.obstacle = heard ? sighting_->obstacle(now) : sighting_->why_unheard(now, relays_);
+  view.obstacle = heard ? sighting_->obstacle(now) : sighting_->why_unheard(now, relays_.at(site_));
+  if (heard && view.phase == Phase::kContested)
+    view.obstacle = "one of you must take it from the other";
   view.task = word.task();
   view.moves = heard && (word.motion() == wire::DRIVING || word.motion() == wire::BRAKING);
   view.top_m_s = top_m_s();
@@ -231,7 +240,7 @@ Instant Desk::next_timer() const {
 void Desk::on_message(Instant now, const std::string& site, const std::string& relay,
                       wire::Envelope& message) {
   if (message.has_gaze_report() && message.gaze_report().desk() == 0)
-    return queue_.on_report(now, sites_.size() > 1 ? site + '/' : "", relay, message.gaze_report());
+    return queue_.on_report(now, site, relay, message.gaze_report());
   if (!sighting_ || site != site_) return;
   if (message.has_gaze_report()) sighting_->on_report(now, relay, message.gaze_report());
   if (!message.has_sight()) return;
@@ -311,14 +320,14 @@ void Desk::begin(Instant now, Errand errand) {
 void Desk::conclude(Instant now) {
   const Errand errand = std::exchange(errand_, Errand::kNone);
   next_reading_ = now + kBetweenReadings;
-  if (!sighting_) return;
   const std::vector<orders::Findings> all = messenger_.findings();
+  for (const orders::Findings& site : all) {
+    const auto names = std::views::keys(site.relays);
+    if (!names.empty()) relays_[site.site].assign(names.begin(), names.end());
+  }
+  if (!sighting_) return;
   const orders::Findings& found = *std::ranges::find(all, site_, &orders::Findings::site);
   if (errand == Errand::kDisplace) next_displacing_ = now + kGazePeriod;
-  if (!found.relays.empty()) {
-    const auto names = std::views::keys(found.relays);
-    relays_.assign(names.begin(), names.end());
-  }
   if (!own_) return;
   const std::string troubles = fmt::to_string(fmt::join(found.troubles, "; "));
   const bool is_lifted = own_->order.has_id() && found.book.is_lifted(orders::id_of(own_->order));

@@ -32,7 +32,7 @@ enum class Phase : std::uint8_t {
   kLooking,
   kTaking,
   kDriving,
-  kContested,  // Someone else has taken it too, so it stands until one of them gives way.
+  kContested,  // Someone else has taken it too, so it stands until one takes it from the other.
   kHandingBack,
 };
 std::string_view name_of(Phase phase);
@@ -78,7 +78,7 @@ class Desk final : public wire::Node {
 
   [[nodiscard]] View view(Instant now) const;
   [[nodiscard]] const Picture* picture() const;  // The newest, if any.
-  [[nodiscard]] const Queue& queue() const { return queue_; }
+  [[nodiscard]] auto queue(Instant now) const { return queue_.list(now, relays_); }
   std::function<void()> on_picture = [] {};
   std::function<void(const wire::Plan&)> on_plan = [](const wire::Plan&) {};  // Before it leaves.
 
@@ -125,7 +125,7 @@ class Desk final : public wire::Node {
   const std::function<WallTime()> wall_clock_;
   std::string site_;
   std::string shown_name_;
-  std::vector<std::string> relays_;  // Of that site.
+  RelaysBySite relays_;
   std::optional<Sighting> sighting_;
   std::optional<Takeover> own_;
   Queue queue_;

@@ -11,6 +11,8 @@
 
 namespace leash::desk {
 
+using RelaysBySite = std::map<std::string, std::vector<std::string>>;
+
 struct Waiting {
   std::string robot;  // As Desk::watch() takes it.
   wire::Plea plea;
@@ -20,22 +22,29 @@ class Queue {
  public:
   static constexpr Duration kAskedEvery = 1s;
 
-  // `prefix` goes before each robot's name.
-  void on_report(Instant now, const std::string& prefix, const std::string& relay,
+  void on_report(Instant now, const std::string& site, const std::string& relay,
                  const wire::GazeReport& report) {
-    reports_[{prefix, relay}] = {now, report};
+    reports_[{site, relay}] = {now, report};
   }
 
-  // The longest wait is first. Absent while no relay answers.
-  [[nodiscard]] std::optional<std::vector<Waiting>> list(Instant now) const {
+  // The longest wait is first. In place of an empty list it gives none, unless every relay answers.
+  [[nodiscard]] std::optional<std::vector<Waiting>> list(Instant now,
+                                                         const RelaysBySite& relays) const {
     std::map<std::string, wire::Plea> pleas;
-    bool is_known = false;
-    for (const auto& [from, last] : reports_) {
-      if (last.first < now - 3 * kAskedEvery) continue;
-      is_known = true;
-      for (const auto& one : last.second.queue()) pleas[from.first + one.robot()] = one.plea();
+    bool is_whole = true;
+    for (const auto& [site, names] : relays) {
+      is_whole &= !names.empty();
+      for (const std::string& relay : names) {
+        const auto last = reports_.find({site, relay});
+        if (last == reports_.end() || last->second.first < now - 3 * kAskedEvery) {
+          is_whole = false;
+          continue;
+        }
+        for (const auto& one : last->second.second.queue())
+          pleas[(relays.size() > 1 ? site + '/' : "") + one.robot()] = one.plea();
+      }
     }
-    if (!is_known) return {};
+    if (pleas.empty() && !is_whole) return {};
     std::vector<Waiting> all;
     all.reserve(pleas.size());
     for (const auto& [robot, plea] : pleas) all.push_back({robot, plea});

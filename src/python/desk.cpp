@@ -68,7 +68,7 @@ class RunningDesk {
       found = use([this](Instant, Desk&) { return running_->console.queue(); });
       return found.has_value();
     });
-    if (!found) raise_desk_error("no relay that steers has answered");
+    if (!found) raise_desk_error("the queue is not known, since some relay does not answer");
     py::list list;
     for (const auto& [robot, plea] : *found) {
       list.append(py::dict("robot"_a = lenient_text(robot), "why"_a = lenient_text(describe(plea)),

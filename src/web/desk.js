@@ -64,7 +64,7 @@ function headline() {
 
 // Its rows are kept, so that a click is not lost to a refresh.
 function showQueue(queue) {
-  $('no-queue').textContent = queue === null ? 'Not known: no relay answers.' : queue.length ? '' : 'None.';
+  $('no-queue').textContent = queue === null ? 'Not known: some relay does not answer.' : queue.length ? '' : 'None.';
   const rows = new Map([...$('queue').children].map((row) => [row.firstChild.textContent, row]));
   (queue ?? []).forEach(({robot, why, waited_s: waited}, place) => {
     const row = rows.get(robot) ?? document.createElement('li');
@@ -95,14 +95,13 @@ function show(next) {
     'refusal': view.refusal,
     'news': view.news,
     'take': view.others.length ? `Take it from ${view.others.join(' and ')}` : 'Take over',
-    'hand-back': contested ? 'Give way' : 'Hand back to the model',
   };
   for (const [id, text] of Object.entries(texts)) {
     if ($(id).textContent !== text) $(id).textContent = text;
   }
   showQueue(view.queue);
   $('taking').hidden = view.phase !== 'looking' && !contested;
-  $('hand-back').hidden = !['taking', 'driving', 'contested'].includes(view.phase);
+  $('hand-back').hidden = !['taking', 'driving'].includes(view.phase);
 }
 
 let attended = 0;

@@ -43,7 +43,14 @@ void PersonMachine::think() {
         desk_->take(now(), {.from_others = true})) {
       record(from_others ? kTakesFromOthers : kTakes);
     }
-  } else if (!wants_it && (view.phase == Phase::kDriving || view.phase == Phase::kContested)) {
+  } else if (view.phase == Phase::kContested) {
+    // Two who both must have the robot soon stop trying at the same moments.
+    constexpr double kTriesEachThought = 0.01;
+    if ((group_.from_others || !wants_it) && random_.chance(kTriesEachThought) &&
+        desk_->take(now(), {.from_others = true})) {
+      record(kTakesFromOthers);
+    }
+  } else if (!wants_it && view.phase == Phase::kDriving) {
     record(kHandsBack);
     or_throw(desk_->hand_back(now()));
   }

@@ -130,6 +130,30 @@ def test_a_takeover_outlasts_restarts_and_its_own_desk(make_site, open_desk):
     robot.drives()
 
 
+def test_two_who_have_both_taken_a_robot_cannot_give_it_to_the_model(far_site, open_desk, leash):
+    serve(far_site)
+    robot = far_site.robot().drives()
+    desks = [open_desk(far_site, robot, name) for name in ("ana", "bob")]
+    assert wait_for(lambda: all(desk.picture(timeout=30).age < 0.5 for desk in desks), 30)
+    far_site.delay = 0.25
+    for desk in desks:
+        with pytest.raises(leash.DeskError, match="not confirmed"):
+            desk.take(why="at once", timeout=0)
+    assert wait_for(lambda: {desk.picture(timeout=30) and desk.state()["phase"]
+                             for desk in desks} == {"contested"}, 30)
+    far_site.delay = 0
+    for desk in desks:
+        with pytest.raises(leash.DeskError, match="has taken it too"):
+            desk.hand_back()
+    assert comes_to_rest(robot) and stand(robot)
+    desks[0].take(why="mine", from_others=True, timeout=30)
+    assert reverses(desks[0], robot)
+    desks[0].take(why="slower", top_speed=0.1, timeout=30)
+    assert comes_to_rest(robot)
+    start = now()
+    assert reverses(desks[0], robot, 0.1) and min(tick[1] for tick in robot.ticks(start)) == -0.1
+
+
 def test_a_command_for_an_old_picture_moves_nothing(site, open_desk):
     serve(site)
     robot = site.robot(task="")

@@ -1,8 +1,10 @@
 """Robots that wait for a person. tests/robot/plight_test.cpp has the rules."""
 import json
 
+import pytest
+
 from rig import get, isolate, now, wait_for
-from rig.orders import serve, stand
+from rig.orders import kill, serve, stand
 from rig.ros import RosRobot
 
 SPINS = "camera = lambda captured: robot.add_frame(captured, jpeg, [3, 4, 0, v, w, number])"
@@ -65,6 +67,16 @@ def test_a_blocked_robot_stops_pushing_and_a_person_frees_it(site, open_desk):
     desk.hand_back(timeout=30)
     freed = now()
     assert wait_for(lambda: sum(tick[1] for tick in robot.ticks(freed)) * 0.02 > 0.3, 30)
+
+
+def test_a_queue_is_not_called_empty_while_a_relay_does_not_answer(make_site, leash):
+    site = make_site(relays=2)
+    site.issue("ana", "operator")
+    desk = leash.Desk(site.folder / "ana.key", site.dialled)
+    assert desk.queue(timeout=30) == []
+    kill(site.relays[1])
+    with pytest.raises(leash.DeskError, match="not known"):
+        wait_for(lambda: desk.queue(timeout=0), 30)
 
 
 def test_a_ros_node_can_ask_for_help(make_site, leash):
