@@ -41,6 +41,8 @@ class Call {
   Round run(Errand errand) {
     errand.patience = is_interrupted_() ? 0s : from_seconds(manner_.timeout_s);
     errand.warrant = std::bind_front(io::add_warrants, key_);
+    // All sites of an estate have the same hubs.
+    if (!key_.claim.identity.site.empty()) errand.site.clear();
     messenger_.begin(loop_.clock().now(), std::move(errand));
     network_.reschedule();
     stop_once_done();
@@ -153,7 +155,9 @@ Result<std::unique_ptr<Call>> Call::open(const Operator& caller, const Manner& m
 }
 
 Result<wire::Order> Call::complete(wire::Order order, const Robots& robots) const {
-  *order.mutable_robots() = TRY(select(robots, seeds_));
+  const std::string& site = key_.claim.identity.site;
+  *order.mutable_robots() =
+      TRY(site.empty() ? select(robots, seeds_) : select_in_estate(robots, site));
   order.set_regional(is_for_region(order.robots().site()));
   *order.mutable_given() = sign();
   wire::Order at_its_largest = order;

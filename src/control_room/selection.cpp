@@ -9,6 +9,7 @@
 
 #include "base/quotes.h"
 #include "base/try.h"
+#include "keys/estate.h"
 
 namespace leash::control_room {
 namespace {
@@ -64,6 +65,29 @@ Result<wire::Selection> select(const Robots& robots, const orders::Seeds& sites)
   for (const double value : at) {
     selection.add_area(std::abs(value) < 1e9 ? static_cast<float>(value) : NAN);
   }
+  return selection;
+}
+
+Result<wire::Selection> select_in_estate(const Robots& robots, const std::string& own_site) {
+  const bool is_vendor = own_site == wire::kEstate;
+  std::set<std::string> named;
+  if (robots.site) named.insert(*robots.site);
+  for (const std::string& name : robots.names.value_or(std::vector<std::string>())) {
+    if (name.find('/') != name.npos) named.insert(name.substr(0, name.find('/')));
+  }
+  orders::Seeds sites;
+  for (const std::string& site : named) {
+    TRY(io::check_site_name(site));
+    if (!is_vendor && site != own_site)
+      return fail("this key is for {} alone, and not for {}", own_site, in_quotes(site));
+    sites.try_emplace(site);
+  }
+  Robots own = robots;
+  if (!is_vendor && robots.names) sites.try_emplace(own.site.emplace(own_site));
+  wire::Selection selection = TRY(select(own, sites));
+  if (!is_vendor) selection.set_site(own_site);
+  for (std::string& name : *selection.mutable_names())
+    name = fmt::format("{}/{}", selection.site().empty() ? "*" : selection.site(), name);
   return selection;
 }
 

@@ -13,27 +13,31 @@ std::vector<std::string> Port::look_up(const std::string& host, Duration /*max_a
   return is_name(host) ? board_.dns.at(host) : std::vector{host};
 }
 
-LinkId Port::dial(const std::string& address) {
+LinkId Port::dial_at(const std::string& site, const std::string& address) {
   const LinkId link{++board_.links_};
   links_[link] = nullptr;
-  board_.after(4 * kHop, [=, this] { shake_hands(link, address); });
+  board_.after(4 * kHop, [=, this] { shake_hands(link, address, site == wire::kEstate); });
   return link;
 }
 
-void Port::shake_hands(LinkId link, const std::string& address) {
+void Port::shake_hands(LinkId link, const std::string& address, bool between_hubs) {
   if (node_ == nullptr || !links_.contains(link)) return;
   const auto far = std::ranges::find_if(board_.ports_, [&](const Port& port) {
     return port.node_ != nullptr && port.identity_.name == address;
   });
   if (far == board_.ports_.end()) {
-    return board_.after(100ms, [=, this] { shake_hands(link, address); });
+    return board_.after(100ms, [=, this] { shake_hands(link, address, between_hubs); });
   }
+  const auto seen = [&](wire::Identity identity) {
+    if (between_hubs) identity.site = wire::kEstate;
+    return identity;
+  };
   links_[link] = &*far;
   if (&*far != this) {
     far->links_[link] = this;
-    far->node_->on_link_up(board_.now(), link, identity_);
+    far->node_->on_link_up(board_.now(), link, seen(identity_));
   }
-  node_->on_link_up(board_.now(), link, far->identity_);
+  node_->on_link_up(board_.now(), link, seen(far->identity_));
 }
 
 void Port::send(LinkId link, std::string_view bytes) {

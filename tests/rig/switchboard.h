@@ -23,6 +23,8 @@ class Port final : public wire::Network {
       : board_(board), identity_(std::move(identity)) {}
 
   void plug(wire::Node& node) { node_ = &node; }
+  // As in wire::Identity.
+  void set_site(const std::string& site) { identity_.site = site; }
   // The node dies, with no word to anyone.
   void unplug() { node_ = nullptr; }
   // Datagrams for this node wait until then, and come all at once.
@@ -34,7 +36,8 @@ class Port final : public wire::Network {
 
   [[nodiscard]] bool is_name(const std::string& host) const override;
   std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
-  LinkId dial(const std::string& address) override;
+  LinkId dial(const std::string& address) override { return dial_at({}, address); }
+  LinkId dial_at(const std::string& site, const std::string& address) override;
   void close(LinkId link) override { links_.erase(link); }
   void send(LinkId link, std::string_view bytes) override;
 
@@ -42,7 +45,7 @@ class Port final : public wire::Network {
   friend class Switchboard;
 
   void arrive(LinkId link, std::string datagram);
-  void shake_hands(LinkId link, const std::string& address);
+  void shake_hands(LinkId link, const std::string& address, bool between_hubs);
 
   Switchboard& board_;
   wire::Identity identity_;

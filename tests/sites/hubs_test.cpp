@@ -60,6 +60,16 @@ TEST(Hubs, ARobotFindsItsNearestZoneAndAnotherWhenThatIsCutOff) {
   EXPECT_GT(cut.report.places.at("c1").metres, 15);
 }
 
+TEST(Hubs, TheVendorHoldsOneCustomerAndTakesOverAnothersRobot) {
+  const Simulated run(std::string(kEstate) + R"(
+    orders = [{at_s = 2, verb = "hold", target = "trays", place = "zb"}]
+    persons = [{name = "persons", target = "tugs:0", at_s = 6, v = 0.3, place = "za"}])");
+  EXPECT_EQ(run.report.broken_promises, 0);
+  EXPECT_EQ(run.report.places.at("c1").metres, 0);
+  EXPECT_GT(run.report.places.at("c2").metres, 15);
+  EXPECT_GT(run.records().read("tugs:0").value().commands.size(), 20);
+}
+
 TEST(Hubs, AScenarioTakesFiveThousandPlaces) {
   std::string text = "[[servers]]\nplace = 'zone'\n[[places]]\nname = 'zone'\n";
   for (int place = 0; place < 5000; ++place) {

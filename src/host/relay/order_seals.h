@@ -23,4 +23,9 @@ class OrderSeals {
   std::vector<io::Secret> secrets_;
 };
 
+// For a hub, which has both.
+struct EstateSeals {
+  OrderSeals estate_seals;
+};
+
 }  // namespace leash::host

@@ -63,6 +63,14 @@ void read_order_keys(config::Table root, RelayConfig& config) {
                     config.orders_file.string()));
   }
   orders.kept = kept.value_or(wire::Kept());
+  if (!config.estate.is_estate()) return;
+  const Result<wire::Kept> estates = read_orders(estate_orders_beside(config.orders_file));
+  if (!estates) {
+    root.refuse("orders_folder",
+                estates.error().message +
+                    ". Move it away, and this hub will get the orders from the others");
+  }
+  config.options.estate_orders.kept = estates.value_or(wire::Kept());
 }
 
 void read_estate(config::Table root, RelayConfig& config) {
@@ -88,6 +96,10 @@ wire::Kept::Cluster cluster_of(const io::Keyring& keyring) {
   cluster.set_site(keyring.site.name);
   for (const std::uint32_t id : io::secret_ids_ever(keyring)) cluster.add_secret_ids(id);
   return cluster;
+}
+
+std::filesystem::path estate_orders_beside(std::filesystem::path orders_file) {
+  return orders_file.empty() ? orders_file : orders_file.replace_extension("estate-orders");
 }
 
 RelayConfig read_relay_config(config::Table root) {

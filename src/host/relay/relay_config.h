@@ -26,6 +26,9 @@ struct RelayConfig {
 // Also reads the keyring and the saved orders.
 RelayConfig read_relay_config(config::Table root);
 
+// Where a hub keeps its customers' orders.
+std::filesystem::path estate_orders_beside(std::filesystem::path orders_file);
+
 // As a relay's file of orders names it.
 wire::Kept::Cluster cluster_of(const io::Keyring& keyring);
 

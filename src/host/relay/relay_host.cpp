@@ -27,19 +27,24 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
                      const relay::Options& options, io::Warn warn,
                      const std::filesystem::path& orders_file, const io::Keyring& estate)
     : OrderSeals(keyring),
-      NodeHost(loop, socket, keys_of(options, keyring, estate), std::move(warn),
-               [&](wire::Network& network) {
-                 relay::Options own = options;
-                 own.orders.seal =
-                     std::bind_front(&OrderSeals::seal, static_cast<OrderSeals*>(this));
-                 own.orders.is_genuine =
-                     std::bind_front(&OrderSeals::is_genuine, static_cast<OrderSeals*>(this));
-                 own.orders.warrantor =
-                     std::bind_front(&OrderSeals::warrantor, static_cast<OrderSeals*>(this));
-                 if (!orders_file.empty())
-                   own.orders.save = std::bind_front(&RelayHost::save_orders, this);
-                 return relay::Relay(loop.clock().now(), std::move(own), network, entropy());
-               }),
+      EstateSeals{OrderSeals(estate)},
+      NodeHost(
+          loop, socket, keys_of(options, keyring, estate), std::move(warn),
+          [&](wire::Network& network) {
+            relay::Options own = options;
+            own.orders.seal = std::bind_front(&OrderSeals::seal, static_cast<OrderSeals*>(this));
+            own.orders.is_genuine =
+                std::bind_front(&OrderSeals::is_genuine, static_cast<OrderSeals*>(this));
+            own.orders.warrantor =
+                std::bind_front(&OrderSeals::warrantor, static_cast<OrderSeals*>(this));
+            own.estate_orders.seal = std::bind_front(&OrderSeals::seal, &estate_seals);
+            own.estate_orders.is_genuine = std::bind_front(&OrderSeals::is_genuine, &estate_seals);
+            if (!orders_file.empty()) {
+              own.orders.save = std::bind_front(&RelayHost::save_orders, this);
+              own.estate_orders.save = std::bind_front(&RelayHost::save_estate_orders, this);
+            }
+            return relay::Relay(loop.clock().now(), std::move(own), network, entropy());
+          }),
       keys_(keys_of(options, keyring, estate)),
       max_wait_(options.max_wait),
       keyring_digest_(io::digest(keyring)),
@@ -47,6 +52,7 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
       lists_pool_(lists_pool(keyring)),
       secret_ids_(io::secret_ids(keyring)),
       orders_(orders_file) {
+  if (estate.is_estate()) estate_orders_.emplace(estate_orders_beside(orders_file));
   join_region(keyring);
   load_timer_.set(now() + kLoadPeriod);
 }
@@ -64,6 +70,8 @@ void RelayHost::set_keyring(io::Keyring keyring) {
 }
 
 void RelayHost::set_estate(io::Keyring estate) {
+  estate_seals = OrderSeals(estate);
+  node_.reseal_orders();
   keys_.estate = std::move(estate);
   network_.set_credentials(keys_);
 }
@@ -110,6 +118,13 @@ void RelayHost::save_orders(wire::Kept kept, std::uint64_t digest) {
   *kept.mutable_cluster() = cluster_;
   orders_.save(kept, [this, digest](const Result<>& saved) {
     loop_.post([this, digest, saved] { node_.on_orders_saved(digest, saved); });
+  });
+}
+
+void RelayHost::save_estate_orders(const wire::Kept& kept, std::uint64_t version) {
+  if (!estate_orders_) return;
+  estate_orders_->save(kept, [this, version](const Result<>& saved) {
+    loop_.post([this, version, saved] { node_.on_estate_orders_saved(version, saved); });
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@
 
 namespace leash::host {
 
-class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
+class RelayHost : private OrderSeals, private EstateSeals, public NodeHost<relay::Relay> {
  public:
   struct Snapshot {
     Instant at;  // On the relay's clock, as the times in a timeline are.
@@ -47,6 +48,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
   void report_load();
   void join_region(const io::Keyring& keyring);
   void save_orders(wire::Kept kept, std::uint64_t digest);
+  void save_estate_orders(const wire::Kept& kept, std::uint64_t version);
 
   io::RelayKeys keys_;
   const Instant started_ = now();
@@ -59,6 +61,7 @@ class RelayHost : private OrderSeals, public NodeHost<relay::Relay> {
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;
   OrderFile orders_;
+  std::optional<OrderFile> estate_orders_;
 };
 
 }  // namespace leash::host

@@ -101,7 +101,7 @@ void Machine::strike(FaultKind kind) {
     if (running_ && !draining_) drain_timer_.set(time());
   } else if (ends_process(kind)) {
     end(Life::Event::kKilled);
-    if (kind == FaultKind::kWipe) order_disk_ = {};
+    if (kind == FaultKind::kWipe) order_disk_ = estate_disk_ = {};
   }
 }
 
@@ -167,6 +167,7 @@ void Machine::end(Life::Event how) {
   }
   port_.shut();
   order_disk_.cut(time());
+  estate_disk_.cut(time());
   halt();
   record(how);
 }
@@ -193,9 +194,10 @@ std::vector<std::string> Machine::first_relays() const {
   return addresses;
 }
 
-orders::Store Machine::order_store() {
-  return {order_disk_.kept(), [this](const wire::Kept& kept) {
-            if (disk_works()) order_disk_.write(time(), kept);
+orders::Store Machine::order_store(bool of_estate) {
+  OrderDisk& disk = of_estate ? estate_disk_ : order_disk_;
+  return {disk.kept(), [this, &disk](const wire::Kept& kept) {
+            if (disk_works()) disk.write(time(), kept);
           }};
 }
 

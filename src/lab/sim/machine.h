@@ -102,7 +102,7 @@ class Machine : private PortOwner {
   [[nodiscard]] bool suffers(lab::FaultKind kind) const;
   [[nodiscard]] const lab::Fault* improvised() const { return improvised_; }
   [[nodiscard]] std::vector<std::string> first_relays() const;
-  [[nodiscard]] orders::Store order_store();
+  [[nodiscard]] orders::Store order_store(bool of_estate = false);
   [[nodiscard]] bool disk_works() const {
     return !suffers(lab::FaultKind::kDiskFull) && !suffers(lab::FaultKind::kDiskStall);
   }
@@ -146,6 +146,7 @@ class Machine : private PortOwner {
   Alarm power_switch_;
   Alarm improvised_ends_;
   OrderDisk order_disk_;
+  OrderDisk estate_disk_;  // A hub's second file.
 };
 
 }  // namespace leash::sim

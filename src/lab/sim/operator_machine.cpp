@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "orders/vendors.h"
+
 namespace leash::sim {
 
 void OperatorMachine::boot() {
@@ -52,6 +54,8 @@ orders::Seeds OperatorMachine::seeds() const {
   orders::Seeds seeds;
   for (NodeIndex relay = scenario.relays.nodes.first; relay < scenario.relays.nodes.end; ++relay) {
     seeds[scenario.places[scenario.nodes[relay].place].name].push_back(scenario.nodes[relay].name);
+    for (const NodeIndex hub : scenario.first_hubs(relay))
+      seeds[wire::kEstate].push_back(scenario.nodes[hub].name);
   }
   return seeds;
 }
@@ -68,6 +72,9 @@ wire::Order OperatorMachine::message_for(const lab::Order& order) const {
   const lab::Scenario& scenario = shard_.scenario;
   wire::Order message;
   *message.mutable_given() = signature();
+  // It has the vendor's key too, and one id must do for the estate and for each site.
+  if (seeds().contains(wire::kEstate))
+    message.mutable_id()->set_series(orders::kVendorsBit | static_cast<std::uint32_t>(index_));
   if (order.verb == lab::Order::Verb::kLimit) message.set_kind(wire::Order::LIMIT);
   if (order.verb == lab::Order::Verb::kModel) message.set_kind(wire::Order::MODEL);
   message.set_limit_um_s(order.to_um_s);

@@ -6,9 +6,11 @@ namespace leash::sim {
 
 void PersonMachine::boot() {
   const lab::Scenario& scenario = shard_.scenario;
+  const wire::Identity robot = scenario.identity(robot_index_);
+  // At a customer's robot, it has the vendor's key.
   orders::Seeds seeds;
   for (const NodeIndex relay : scenario.first_relays(robot_index_))
-    seeds[""].push_back(scenario.nodes[relay].name);
+    seeds[robot.site.empty() ? "" : wire::kEstate].push_back(scenario.nodes[relay].name);
   drive(desk_.emplace(node_.name, seeds, port_, random_(), [this] { return WallTime(time()); }));
   desk_->on_picture = [this] {
     desk_->drive(now(), desk_->picture()->serial, group_.m_s, group_.rad_s);
@@ -21,7 +23,7 @@ void PersonMachine::boot() {
                                                   Duration(plan.step_us()),
                                                   {plan.linear_um_s(0), plan.angular_urad_s(0)}});
   };
-  or_throw(desk_->watch(now(), robot_));
+  or_throw(desk_->watch(now(), robot.name));
   was_confirmed_ = false;
   think_timer_.set(time());
 }

@@ -143,6 +143,8 @@ std::vector<InForce> in_force(const Overview& fleet) {
     // Another site may have the robots that a region's order names.
     if (one.order->regional()) continue;
     for (const std::string& pattern : one.order->robots().names()) {
+      // A customer's robots may be in another zone.
+      if (pattern == name_at(one.order->robots().site(), "*")) continue;
       if (!fits_a_robot(pattern, fleet)) one.unmatched.insert(as_text(pattern));
     }
   }

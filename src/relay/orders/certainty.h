@@ -17,6 +17,8 @@ namespace leash::relay {
 
 // From when a greeting left, its echo counts for this long.
 inline constexpr Duration kEchoLasts = 2s;
+// Another relay's clock may be slower.
+inline constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
 inline constexpr std::uint32_t kWholeRoll = UINT32_MAX;
 

@@ -6,9 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "units/units.h"
 #include "wire/orders.pb.h"
 
 namespace leash::relay {
+
+inline constexpr Duration kSaveHangsAfter = 3s;
 
 // One member's.
 struct Vote {

@@ -34,10 +34,17 @@ Answering::State state_under_clear(Instant now, const RobotLink& robot) {
   return own.outside_of ? Answering::SLOWING : Answering::TOO_OLD;
 }
 
+// Only the vendor's order for one site has less reach than its giver.
+bool reaches(const std::string& givers_site, const wire::Order& order, const std::string& site) {
+  const std::string& chosen = order.robots().site();
+  return Marshal::commands(givers_site, site) &&
+         (givers_site != wire::kEstate || chosen.empty() || chosen == site);
+}
+
 }  // namespace
 
-Marshal::Marshal(Replica& replica, Fleet& fleet, Pool& pool)
-    : replica_(replica), fleet_(fleet), pool_(pool) {
+Marshal::Marshal(Replica& replica, EstateBooks& estate, Voting& voting, Fleet& fleet, Pool& pool)
+    : replica_(replica), estate_(estate), voting_(voting), fleet_(fleet), pool_(pool) {
   for (const wire::Kept::Robot& robot : replica.kept_robots())
     last_heard_[robot.name()] = {replica.started(), robot.boot(), robot.signed_off(), true};
 }
@@ -46,39 +53,42 @@ void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat&
   const bool overtaken = robot.last().boot() != 0 && beat.sent_us() < robot.last().sent_us();
   if (overtaken) return;
   if (beat.has_orders()) on_mark(now, robot, beat.orders());
-  review(robot);
+  review(now, robot);
 }
 
 void Marshal::on_news(Instant now, RobotLink& robot, const wire::OrderNews& news) {
-  replica_.on_news(now, robot.orders, news);
+  robot.site.empty() ? replica_.on_news(now, robot.orders, news)
+                     : estate_.on_news(robot.site, robot.orders, news);
   if (!news.editions().empty()) robot.orders.reviewed = 0;
   follow(now);
   on_mark(now, robot, news.mark());
-  review(robot);
+  review(now, robot);
 }
 
 void Marshal::on_mark(Instant now, RobotLink& robot, const wire::OrderMark& mark) {
-  if (replica_.on_mark(robot.orders, mark)) {
+  const Gazette& own = gazette(now, robot.site);
+  if (robot.site.empty() ? replica_.hear(robot.orders, mark) : own.on_mark(robot.orders, mark)) {
     robot.orders.says_held = mark.held();
     robot.orders.slowing = mark.slowing();
-    if (mark.fault() != robot.orders.fault) on_fault(now, robot.orders, mark.fault());
+    if (mark.fault() != robot.orders.fault) on_fault(now, robot, mark.fault());
     robot.orders.outside_of.reset();
     if (mark.has_outside_of()) robot.orders.outside_of = orders::Id{mark.outside_of()};
     robot.orders.binding = mark.has_binding() ? std::optional(mark.binding()) : std::nullopt;
   }
-  replica_.serve(now, robot.orders, robot.channel, robot.courier);
+  own.serve(now, robot.orders, robot.channel, robot.courier);
 }
 
-void Marshal::on_fault(Instant now, RobotOrders& robot, std::uint64_t fault) {
+void Marshal::on_fault(Instant now, RobotLink& link, std::uint64_t fault) {
+  RobotOrders& robot = link.orders;
   robot.fault = fault;
   robot.fault_heard = now;
   const auto clear = std::exchange(robot.clear, std::nullopt);
   if (clear && now < clear->until && robot.outside_of != orders::id_of(clear->entry.order()))
-    replica_.lift(now, clear->entry);
+    link.site.empty() ? replica_.lift(now, clear->entry) : estate_.lift(clear->entry);
 }
 
 void Marshal::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
-  if (offer.has_orders()) replica_.on_mark(server.orders, offer.orders());
+  if (offer.has_orders()) replica_.hear(server.orders, offer.orders());
   if (offer.orders().has_listing()) {
     replica_.on_listing(now, offer.orders().listing());
     follow(now);
@@ -94,17 +104,18 @@ void Marshal::on_news(Instant now, ServerLink& server, const wire::OrderNews& ne
   follow(now);
 }
 
-void Marshal::review(RobotLink& robot) const {
+void Marshal::review(Instant now, RobotLink& robot) const {
   RobotOrders& own = robot.orders;
-  if (std::exchange(own.reviewed, replica_.version()) != replica_.version()) {
+  const Gazette& its = gazette(now, robot.site);
+  if (std::exchange(own.reviewed, its.version()) != its.version()) {
     own.needs = 0;
     own.holds_anywhere = 0;
     own.held_in_areas = own.has_areas = own.has_lifted_one = false;
-    for (const wire::Order& order : replica_.book().orders()) {
+    for (const wire::Order& order : its.book().orders()) {
       if (!orders::selects(order, robot.name)) continue;
       own.has_areas |= orders::has_area(order);
       own.has_lifted_one |= own.foreign_lifts.is_lifted(orders::id_of(order));
-      own.needs = std::max(own.needs, replica_.arrival(orders::id_of(order)).version);
+      own.needs = std::max(own.needs, its.arrival(orders::id_of(order)).version);
       if (!orders::holds(order)) continue;
       own.held_in_areas |= orders::has_area(order);
       own.holds_anywhere += orders::has_area(order) ? 0 : 1;
@@ -113,30 +124,34 @@ void Marshal::review(RobotLink& robot) const {
   const bool is_behind = own.has < own.needs;
   const bool is_too_old = own.needs > 0 && !is_behind && !can_obey(own, own.has_areas);
   own.held = own.holds_anywhere > 0 || own.says_held || (is_too_old && own.held_in_areas);
-  own.is_informed = replica_.steers() && !is_behind && !is_too_old && !own.has_lifted_one;
+  own.is_informed = steers(robot.site) && !is_behind && !is_too_old && !own.has_lifted_one;
   own.withheld = own.held || !own.is_informed;
 }
 
 void Marshal::follow(Instant now) {
-  const auto was = std::exchange(followed_, {replica_.version(), replica_.steers()});
-  if (was == followed_) return;
-  for (RobotLink& robot : fleet_.robots()) review(robot);
-  if (was.first == followed_.first) return;
+  const BookVersion version = replica_.version() + estate_.version();
+  const bool has_changed = std::exchange(followed_, version) != version;
+  if (has_changed) voting_.review(now);
+  const std::pair steers(replica_.steers(), voting_.is_sure());
+  if (std::exchange(steered_, steers) == steers && !has_changed) return;
+  for (RobotLink& robot : fleet_.robots()) review(now, robot);
+  if (!has_changed) return;
   repeats_until_ = now + kRepeatsFor;
   serve_all(now, true);
 }
 
 void Marshal::serve_all(Instant now, bool hurry) {
-  const auto serve = [&](auto& link) {
+  const auto serve = [&](const Gazette& its, auto& link) {
     if (hurry) link.orders.feed.hurry();
-    replica_.serve(now, link.orders, link.channel, link.courier);
+    its.serve(now, link.orders, link.channel, link.courier);
   };
-  std::ranges::for_each(fleet_.robots(), serve);
-  std::ranges::for_each(pool_.servers(), serve);
+  for (RobotLink& robot : fleet_.robots()) serve(gazette(now, robot.site), robot);
+  for (ServerLink& server : pool_.servers()) serve(replica_, server);
 }
 
 void Marshal::maintain(Instant now) {
   replica_.maintain(now);
+  voting_.review(now);
   follow(now);
   if (now < repeats_until_) serve_all(now, false);
   if (now < next_count_) return;
@@ -161,7 +176,7 @@ void Marshal::count_robots(Instant now) {
     robot.set_boot(heard.boot);
     robot.set_signed_off(heard.signed_off);
   }
-  replica_.keep_robots(std::move(kept));
+  replica_.keep_robots(std::move(kept), voting_.is_hub());
 }
 
 bool Marshal::holds_most() const {
@@ -172,19 +187,22 @@ bool Marshal::holds_most() const {
   return lead > 0;
 }
 
-Answering::State Marshal::state_of(const RobotLink& robot, const wire::Order& order) const {
+Answering::State Marshal::state_of(Instant now, const RobotLink& robot,
+                                   const wire::Order& order) const {
   const orders::Id id = orders::id_of(order);
-  if (replica_.book().find(id) == nullptr) return Answering::UNHEARD;
+  const Gazette& its = gazette(now, robot.site);
+  if (its.book().find(id) == nullptr) return Answering::UNHEARD;
   const RobotOrders& own = robot.orders;
-  if (own.has < replica_.arrival(id).version) return Answering::UNHEARD;
+  if (own.has < its.arrival(id).version) return Answering::UNHEARD;
   if (own.foreign_lifts.is_lifted(id)) return Answering::UNHEARD;
   if (!can_obey(own, orders::has_area(order))) return Answering::TOO_OLD;
   return orders::restrains(order) && own.slowing ? Answering::SLOWING : Answering::OBEYS;
 }
 
-void Marshal::pass_on(Instant now, wire::Clearance clearance, const wire::History::Entry& entry) {
+void Marshal::pass_on(Instant now, const std::string& site, wire::Clearance clearance,
+                      const wire::History::Entry& entry) {
   RobotLink* robot = fleet_.find(clearance.robot());
-  if (robot == nullptr) return;
+  if (robot == nullptr || !reaches(site, entry.order(), robot->site)) return;
   if (orders::has_area(entry.order())) robot->orders.clear = {entry, now + kClearIsAnsweredIn};
   *clearance.mutable_order() = entry.order();
   clearance.mutable_order()->mutable_robots()->clear_names();  // They may be many.
@@ -193,10 +211,14 @@ void Marshal::pass_on(Instant now, wire::Clearance clearance, const wire::Histor
   robot->channel.send(message);
 }
 
-void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport& report) const {
+void Marshal::call_roll(Instant now, const std::string& site, const wire::Order& order,
+                        wire::OrderReport& report) const {
   Answering unlisted;
   const auto add = [&](const std::string& name, const Heard& heard) -> Answering& {
-    Answering& entry = orders::selects(order, name) ? *report.add_robots() : unlisted;
+    // On a hub, only customers' robots have a slash in their names.
+    const std::size_t slash = voting_.is_hub() ? name.find('/') : name.npos;
+    const bool is_reached = reaches(site, order, slash == name.npos ? "" : name.substr(0, slash));
+    Answering& entry = is_reached && orders::selects(order, name) ? *report.add_robots() : unlisted;
     entry.set_name(name);
     entry.set_silent_ms((now - heard.at) / 1ms);
     entry.set_boot(heard.boot);
@@ -215,7 +237,7 @@ void Marshal::call_roll(Instant now, const wire::Order& order, wire::OrderReport
       entry.set_elsewhere(order.has_id() && robot.orders.outside_of == orders::id_of(order));
       entry.set_heard_us(robot.last().sent_us());
     } else {
-      entry.set_state(state_of(robot, order));
+      entry.set_state(state_of(now, robot, order));
       entry.set_has_lift(robot.orders.foreign_lifts.is_lifted(orders::id_of(order)));
       entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
     }
@@ -236,6 +258,12 @@ void Marshal::describe(Instant now, View& view) const {
   shown.gives_orders = replica_.gives_orders();
   shown.unready = replica_.must_hear() == 0;
   shown.in_force.assign(replica_.book().orders().begin(), replica_.book().orders().end());
+  if (voting_.is_hub()) {
+    if (shown.disk_trouble.empty()) shown.disk_trouble = voting_.disk_trouble();
+    if (!voting_.is_sure()) shown.awaited = voting_.awaited(now);
+    shown.catching_up |= !voting_.is_sure();
+    estate_.describe(shown.in_force);
+  }
   for (RobotView& seen : view.robots) {
     if (const RobotLink* robot = fleet_.find(seen.name)) describe(now, *robot, seen);
   }
@@ -243,7 +271,8 @@ void Marshal::describe(Instant now, View& view) const {
 
 void Marshal::describe(Instant now, const RobotLink& robot, RobotView& seen) const {
   const RobotOrders& own = robot.orders;
-  const orders::Book& book = replica_.book();
+  const Gazette& its = gazette(now, robot.site);
+  const orders::Book& book = its.book();
   if (own.binding && !own.slowing) {
     // It may have them from another cluster, or from a relay that is cut off from this one.
     for (const std::uint64_t number : own.binding->ids()) {
@@ -255,9 +284,9 @@ void Marshal::describe(Instant now, const RobotLink& robot, RobotView& seen) con
   if (own.needs == 0) return;
   for (const wire::Order& order : book.orders()) {
     if (!orders::selects(order, seen.name)) continue;
-    const Answering::State state = state_of(robot, order);
+    const Answering::State state = state_of(now, robot, order);
     if (is_elsewhere(own, order, state)) continue;
-    const Instant arrived = replica_.arrival(orders::id_of(order)).at;
+    const Instant arrived = its.arrival(orders::id_of(order)).at;
     if (state == Answering::OBEYS) {
       seen.obeys.push_back(orders::id_text(order));
     } else if (now - arrived > kTimeToObey) {

@@ -38,4 +38,13 @@ struct OrderOptions {
   std::function<std::string(const wire::Order&)> warrantor = [](auto&&) { return ""; };
 };
 
+// As above, for a hub's customers.
+struct EstateOrderOptions {
+  wire::Kept kept;
+  // Relay::on_estate_orders_saved() answers it, and again for as long as the disk fails.
+  std::function<void(const wire::Kept&, std::uint64_t version)> save = [](auto&&...) {};
+  std::function<std::string(const std::string& edition)> seal = [](auto&&) { return ""; };
+  std::function<bool(const wire::SealedEdition&)> is_genuine = [](auto&&) { return true; };
+};
+
 }  // namespace leash::relay

@@ -11,16 +11,11 @@ namespace {
 
 using Holder = wire::OrderReport::Holder;
 
-constexpr std::size_t kDigestsKept = 256;
-constexpr int kMostEditions = 4;
 constexpr Duration kPeerSilence = 3s;
 // Time for the relays, and then for all robots and servers that are running, to speak.
 constexpr Duration kWitnessesWait = 2s;
 constexpr Duration kTimeToBeFound = 3s;
 constexpr Duration kSeedsPeriod = 400ms;
-constexpr Duration kSaveHangsAfter = 3s;
-// Another relay's clock may be slower.
-constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
 bool enter(const std::vector<wire::Kept::Aside>& aside, orders::Book& book) {
   wire::Book news;
@@ -160,14 +155,8 @@ void Replica::take(Instant now, const wire::Edition& edition) {
 }
 
 void Replica::on_change(Instant now) {
-  ++version_;
+  count_change(now);
   changed_ = now;
-  digests_.push_front(book_.digest());
-  if (digests_.size() > kDigestsKept) digests_.pop_back();
-  std::erase_if(arrivals_, [&](const auto& entry) { return book_.is_lifted(entry.first); });
-  for (const wire::Order& order : book_.orders()) {
-    arrivals_.try_emplace(orders::id_of(order), Arrival{version_, now});
-  }
   publish();
   save();
   for (Peer& peer : std::views::values(peers_)) {
@@ -204,13 +193,8 @@ wire::OrderMark Replica::mark() const {
 
 void Replica::publish() {
   mesh_.set_order_mark(mark());
-  wire::Envelope next;
-  wire::SealedEdition& sealed = *next.mutable_order_news()->add_editions();
-  sealed.set_edition(edition().SerializeAsString());
-  sealed.set_seal(options_.seal(sealed.edition()));
-  if (next.SerializeAsString() == edition_.SerializeAsString()) return;
-  edition_ = std::move(next);
-  ++editions_;
+  owes_certainty_ = is_sure();
+  set_edition(edition(), options_.seal);
 }
 
 void Replica::publish_members() {
@@ -235,11 +219,11 @@ void Replica::save() {
   options_.save(kept, book_.digest());
 }
 
-void Replica::keep_robots(std::vector<wire::Kept::Robot> robots) {
+void Replica::keep_robots(std::vector<wire::Kept::Robot> robots, bool is_hub) {
   const auto is_same = [](const wire::Kept::Robot& a, const wire::Kept::Robot& b) {
     return a.name() == b.name() && a.boot() == b.boot() && a.signed_off() == b.signed_off();
   };
-  if (!gives_orders() || std::ranges::equal(robots, robots_, is_same)) return;
+  if (!(is_hub || gives_orders()) || std::ranges::equal(robots, robots_, is_same)) return;
   robots_ = std::move(robots);
   save();
 }
@@ -281,13 +265,6 @@ void Replica::tell_peers() {
     wire::Channel* channel = mesh_.channel(peer.link);
     if (channel != nullptr) channel->send(message);
   }
-}
-
-std::optional<BookVersion> Replica::version_of(std::uint64_t digest) const {
-  if (digest == 0) return 0;
-  const auto found = std::ranges::find(digests_, digest);
-  if (found == digests_.end()) return {};
-  return version_ - (found - digests_.begin());
 }
 
 Replica::Peer* Replica::on_peer(Instant now, LinkId link, const wire::OrderMark& mark) {
@@ -335,7 +312,7 @@ void Replica::serve_peer(Instant now, Peer& peer) {
   wire::Channel* channel = mesh_.channel(peer.link);
   if (channel == nullptr || !peer.is_here(now)) return;
   wire::Courier* courier = &mesh_.courier(peer.link);
-  peer.feed.serve(now, peer.mark.digest() != book_.digest(), edition_, *channel, courier);
+  peer.feed.serve(now, peer.mark.digest() != book_.digest(), sealed_edition(), *channel, courier);
   // An operator tells each relay of a lift, so the history seldom has to follow the book.
   const bool lacks_history =
       peer.mark.digest() == book_.digest() && peer.mark.history() != history_.digest();
@@ -347,15 +324,9 @@ void Replica::serve_peer(Instant now, Peer& peer) {
                           courier);
 }
 
-bool Replica::on_mark(OrderParty& party, const wire::OrderMark& mark) {
-  const std::optional<BookVersion> version = version_of(mark.digest());
-  const BookVersion has = std::max(version, version_of(mark.covers())).value_or(0);
-  party.speaks = true;
-  party.sure = mark.sure();
-  party.may_know_more = !version && party.taken != mark.digest();
-  party.has = std::max(party.has, has);
-  has_witness_ |= mark.sure() && version > BookVersion{0};
-  return party.has == has;
+bool Replica::hear(OrderParty& party, const wire::OrderMark& mark) {
+  has_witness_ |= mark.sure() && version_of(mark.digest()) > BookVersion{0};
+  return on_mark(party, mark);
 }
 
 void Replica::on_server_heard(Instant now, const OrderParty& server) {
@@ -368,41 +339,22 @@ void Replica::on_listing(Instant now, const wire::Listing& listing) {
 }
 
 void Replica::on_news(Instant now, OrderParty& party, const wire::OrderNews& news) {
-  if (news.editions().empty() || news.editions_size() > kMostEditions) return;
-  if (std::exchange(party.taken, news.mark().digest()) == news.mark().digest()) return;
-  party.foreign_lifts = {};
-  party.foreign_lifts.merge(news.lifts());
-  for (const wire::SealedEdition& sealed : news.editions()) {
-    wire::Edition edition;
-    if (!edition.ParseFromString(sealed.edition())) continue;
-    if (options_.is_genuine(sealed)) {
-      if (!trusts_ && !book_.covers(edition.book())) {
-        for (const std::string& relay : edition.relays()) members_.add_forgotten(relay);
-      }
-      take(now, edition);
-    } else {
-      edition.mutable_book()->clear_orders();
-      party.foreign_lifts.merge(edition.book());
+  const auto editions = open(party, news, options_.is_genuine);
+  if (!editions) return;
+  for (const wire::Edition& edition : *editions) {
+    if (!trusts_ && !book_.covers(edition.book())) {
+      for (const std::string& relay : edition.relays()) members_.add_forgotten(relay);
     }
+    take(now, edition);
   }
   review(now);
 }
 
 void Replica::on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news) {
   on_news(now, server, news);
-  on_mark(server, news.mark());
+  hear(server, news.mark());
   has_trace_ |= !news.editions().empty() && !options_.is_genuine(news.editions(0));
   review(now);
-}
-
-void Replica::serve(Instant now, OrderParty& party, wire::Channel& channel,
-                    wire::Courier& courier) {
-  // Each link gets each edition once, for its seal and its relays' names.
-  const bool is_owed =
-      !book_.empty() && (party.edition_sent != editions_ || (is_sure() && !party.sure));
-  const bool behind = party.may_know_more || party.has != version_ || is_owed;
-  if (party.feed.serve(now, party.speaks && behind, edition_, channel, &courier))
-    party.edition_sent = editions_;
 }
 
 bool Replica::gives_orders() const {

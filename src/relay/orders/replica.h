@@ -2,25 +2,23 @@
 // and decides whether the relay knows enough to steer. spec/orders.pml is the model of it.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
 #include <vector>
 
-#include "orders/book.h"
 #include "relay/cluster/mesh.h"
 #include "relay/orders/certainty.h"
 #include "relay/orders/confirmation.h"
+#include "relay/orders/gazette.h"
 #include "relay/orders/members.h"
 #include "relay/orders/options.h"
-#include "relay/orders/party.h"
 
 namespace leash::relay {
 
 // Of the orders in force. A copy of another site's is larger, and this site may have its own too.
 inline constexpr std::size_t kMostBytesWithCopies = 128 << 10;
 
-class Replica {
+class Replica : public Gazette {
  public:
   Replica(Instant now, std::string name, OrderOptions options, Mesh& mesh,
           const wire::Network& network);
@@ -39,18 +37,17 @@ class Replica {
   // From another relay.
   void on_hello(Instant now, LinkId link, const wire::Hello& hello);
   void on_peer_news(Instant now, LinkId link, const wire::OrderNews& news);
-  // From a robot or server. False if a later mark has overtaken this one.
-  bool on_mark(OrderParty& party, const wire::OrderMark& mark);
+  // From a robot or server. As on_mark().
+  bool hear(OrderParty& party, const wire::OrderMark& mark);
   void on_server_heard(Instant now, const OrderParty& server);
   void on_listing(Instant now, const wire::Listing& listing);
   void on_news(Instant now, OrderParty& party, const wire::OrderNews& news);
   void on_server_news(Instant now, OrderParty& server, const wire::OrderNews& news);
   // From the shared server at that link.
   void on_missed(Instant now, LinkId link, const wire::Order& order);
-  void serve(Instant now, OrderParty& party, wire::Channel& channel, wire::Courier& courier);
 
-  // It saves these with the orders, at a site that gives any.
-  void keep_robots(std::vector<wire::Kept::Robot> robots);
+  // It saves these with the orders, at a site that gives any, and on a hub.
+  void keep_robots(std::vector<wire::Kept::Robot> robots, bool is_hub);
   [[nodiscard]] const std::vector<wire::Kept::Robot>& kept_robots() const { return robots_; }
   void on_saved(std::uint64_t digest, const Result<>& saved);
   // The keyring has changed.
@@ -68,17 +65,9 @@ class Replica {
   [[nodiscard]] bool wants_a_server() const;
   [[nodiscard]] bool knows_the_robots(Instant now) const { return now >= found_by_; }
   [[nodiscard]] Instant started() const { return started_; }
-  [[nodiscard]] const orders::Book& book() const { return book_; }
   [[nodiscard]] const orders::History& history() const { return history_; }
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] orders::Book book_with_aside() const;
-  [[nodiscard]] BookVersion version() const { return version_; }
-  struct Arrival {
-    BookVersion version = 0;
-    Instant at;
-  };
-  // Of an order that is in force.
-  [[nodiscard]] Arrival arrival(orders::Id id) const { return arrivals_.at(id); }
   [[nodiscard]] bool gives_orders() const;
   // As in OrderMark.
   [[nodiscard]] std::uint32_t must_hear() const;
@@ -124,7 +113,6 @@ class Replica {
   [[nodiscard]] bool misses_a_relay() const;
   [[nodiscard]] bool may_yet_be_dialled() const;
   [[nodiscard]] bool is_witnessed(Instant now);
-  [[nodiscard]] std::optional<BookVersion> version_of(std::uint64_t digest) const;
   [[nodiscard]] wire::Edition edition() const;
   [[nodiscard]] wire::OrderMark mark() const;
 
@@ -138,16 +126,12 @@ class Replica {
   Instant reviewed_;
   Instant next_look_at_seeds_;
 
-  orders::Book book_;
   orders::History history_;
   std::vector<wire::Kept::Aside> aside_;
   // With their givers' keys: those that began in this boot, before any server was heard.
   std::map<orders::Id, std::string> given_alone_;
   std::vector<wire::Kept::Robot> robots_;
-  BookVersion version_ = 0;
   Instant changed_;
-  std::deque<std::uint64_t> digests_;  // Of the last versions, the newest first.
-  std::map<orders::Id, Arrival> arrivals_;
   bool has_trace_ = false;  // A server has orders whose seal this relay cannot check.
 
   Members members_{name_, mesh_.address(), options_, network_};
@@ -156,10 +140,8 @@ class Replica {
   std::uint32_t promised_ = 0;  // The last must_hear() that it has published.
   bool has_peers_list_ = false;
 
-  wire::Envelope edition_;  // These three are ready to send.
-  wire::Envelope history_news_;
+  wire::Envelope history_news_;  // These two are ready to send.
   wire::Envelope members_news_;
-  std::uint64_t editions_ = 0;
 
   bool may_save_ = false;
   bool has_file_ = false;

@@ -12,19 +12,14 @@ constexpr Duration kRobotIsSilentAfter = 3s;
 constexpr Duration kPictureIsUselessAfter = 2s;
 constexpr std::size_t kMostQueued = 50;
 
-// To one customer, another's robots do not exist.
-bool may_see(const Seat& seat, const RobotLink& robot) {
-  return seat.site == robot.site || seat.site == wire::kEstate;
-}
-
 RobotLink* find_robot(Parts& parts, const Seat& seat, const std::string& name) {
   RobotLink* robot = parts.fleet.find(name);
-  return robot != nullptr && may_see(seat, *robot) ? robot : nullptr;
+  return robot != nullptr && Marshal::commands(seat.site, robot->site) ? robot : nullptr;
 }
 
 // Holds bind a person too, so a robot must have every order that this relay has for it.
 std::string obstacle_to_driving(const Parts& parts, const RobotLink& robot) {
-  if (!parts.replica.may_free_robots()) {
+  if (!parts.marshal.may_free_robots(robot.site)) {
     return "its relay lets nobody drive until it has caught up, and a server or another relay has "
            "told it which keys are withdrawn";
   }
@@ -33,9 +28,10 @@ std::string obstacle_to_driving(const Parts& parts, const RobotLink& robot) {
   return robot.orders.is_informed ? "" : "it has yet to confirm its orders";
 }
 
-GazeReport::Finding look_for(Instant now, const Parts& parts, const RobotLink* robot) {
+GazeReport::Finding look_for(Instant now, const Parts& parts, const Seat& seat,
+                             const RobotLink* robot) {
   // One that does not steer may not know that this operator's key is withdrawn.
-  if (!parts.replica.steers()) return GazeReport::NOT_READY;
+  if (!parts.marshal.steers(seat.site)) return GazeReport::NOT_READY;
   if (robot == nullptr)
     return parts.replica.knows_the_robots(now) ? GazeReport::UNKNOWN_ROBOT : GazeReport::NOT_READY;
   if (now - robot->heard() > kRobotIsSilentAfter) return GazeReport::SILENT;
@@ -43,10 +39,11 @@ GazeReport::Finding look_for(Instant now, const Parts& parts, const RobotLink* r
 }
 
 void tell_queue(Instant now, const Parts& parts, Seat& seat) {
-  if (!parts.replica.steers()) return;
+  if (!parts.marshal.steers(seat.site)) return;
   std::vector<const RobotLink*> waiting;
   for (const RobotLink& robot : parts.fleet.robots()) {
-    if (may_see(seat, robot) && look_for(now, parts, &robot) == GazeReport::PASSED_ON &&
+    if (Marshal::commands(seat.site, robot.site) &&
+        look_for(now, parts, seat, &robot) == GazeReport::PASSED_ON &&
         !robot.last().has_sign_off() && robot.telemetry() != nullptr &&
         robot.telemetry()->has_plea()) {
       waiting.push_back(&robot);
@@ -72,7 +69,7 @@ void pass_on_gaze(Instant now, Parts& parts, Seat& seat, wire::Envelope& message
   wire::Envelope answer;
   GazeReport& report = *answer.mutable_gaze_report();
   report.set_desk(gaze.desk());
-  report.set_finding(look_for(now, parts, robot));
+  report.set_finding(look_for(now, parts, seat, robot));
   if (robot != nullptr) report.set_silent_ms((now - robot->heard()) / 1ms);
   // A standby notes the desk too, so that pictures flow as soon as the robot arrives.
   seat.watched = report.finding() >= GazeReport::STANDBY ? gaze.robot() : "";
@@ -86,11 +83,13 @@ void pass_on_gaze(Instant now, Parts& parts, Seat& seat, wire::Envelope& message
   seat.channel.send(answer);
 }
 
-void pass_on_plan(Parts& parts, const Seat& seat, wire::Envelope& message) {
+void pass_on_plan(Instant now, Parts& parts, const Seat& seat, wire::Envelope& message) {
   wire::Plan& plan = *message.mutable_plan();
   RobotLink* robot = find_robot(parts, seat, plan.robot());
-  const wire::Order* order = parts.replica.book().find(orders::Id{plan.takeover()});
-  if (robot == nullptr || order == nullptr || !orders::takes_over(*order, robot->name) ||
+  if (robot == nullptr) return;
+  const wire::Order* order =
+      parts.marshal.gazette(now, robot->site).book().find(orders::Id{plan.takeover()});
+  if (order == nullptr || !orders::takes_over(*order, robot->name) ||
       order->given().by() != seat.name || !obstacle_to_driving(parts, *robot).empty()) {
     return;
   }
@@ -108,7 +107,7 @@ bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& mes
     message.gaze().robot().empty() ? tell_queue(now, parts, seat)
                                    : pass_on_gaze(now, parts, seat, message);
   } else if (message.has_plan()) {
-    pass_on_plan(parts, seat, message);
+    pass_on_plan(now, parts, seat, message);
   } else {
     return false;
   }

@@ -3,22 +3,38 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/try.h"
+#include "orders/vendors.h"
 
 namespace leash::relay {
 namespace {
 
 constexpr std::size_t kMostCallers = 256;
+constexpr std::size_t kMostCallersOfACustomer = 32;
 constexpr std::size_t kMostAudiences = 1024;
-// Each robot is sent all orders in force. Some room is left for holds alone.
-constexpr std::size_t kMostBytesInForce = 48 << 10;
-constexpr std::size_t kMostBytesWithHolds = 64 << 10;
+constexpr std::size_t kMostAudiencesOfAHub = 32'768;
+constexpr std::size_t kMostBytesWithHolds = kMostBytesInForce + kMostBytesInForce / 3;
+
+void add_orders(const wire::OrderRequest& request, const orders::Book& book,
+                const orders::History& history, wire::OrderReport& report) {
+  if (request.digest() != book.digest()) *report.mutable_book() = book.message();
+  // A hold must not wait for the book.
+  if ((request.audience() != 0 || request.has_give()) && wire::is_large(report.book()))
+    report.clear_book();
+  if (request.has_history() && request.history() != history.digest())
+    *report.mutable_history() = history.message();
+}
 
 }  // namespace
 
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
-  if (callers_.size() == kMostCallers) return network_.close(link);
+  const bool is_customer = !peer.site.empty() && peer.site != wire::kEstate;
+  const std::size_t fellows =
+      std::ranges::count(std::views::values(callers_), peer.site, &Seat::site);
+  if (fellows == (is_customer ? kMostCallersOfACustomer : kMostCallers))
+    return network_.close(link);
   callers_.emplace(link, Caller{{wire::Channel(network_, link), peer.name, now, peer.site}});
 }
 
@@ -45,47 +61,88 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
     return true;
   }
   if (!message.has_order_request()) return on_desks_message(now, parts_, caller, message);
-  const wire::OrderRequest& request = message.order_request();
+  wire::OrderRequest& request = *message.mutable_order_request();
   caller.heard = request.done() ? Instant::min() : now;
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
 
-  parts_.replica.review(now);
   wire::Envelope answer;
   wire::OrderReport& report = *answer.mutable_order_report();
   report.set_number(request.number());
-  if (request.audience() != 0) *report.mutable_id() = reserve(caller, request.audience());
-  const Result<> applied =
-      apply(now, caller, request).and_then([&] { return pass_on_clearances(now, request); });
+  caller.site.empty() ? parts_.replica.review(now) : parts_.voting.review(now);
+  if (request.audience() != 0) *report.mutable_id() = reserve(now, caller, request.audience());
+  caller.site.empty() ? answer_for_site(now, caller, request, report)
+                      : answer_for_estate(now, caller, request, report);
+  for (const ServerLink& server : parts_.pool.servers()) {
+    if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
+      report.add_versions(server.model_version());
+    }
+  }
+  if (request.has_roll_call()) {
+    if (!parts_.replica.knows_the_robots(now)) report.set_catching_up(true);
+    parts_.marshal.call_roll(now, caller.site, request.roll_call(), report);
+  }
+  send(now, caller, answer);
+  return true;
+}
+
+void OperatorHandler::answer_for_site(Instant now, Caller& caller,
+                                      const wire::OrderRequest& request,
+                                      wire::OrderReport& report) {
+  const Result<> applied = apply(now, caller, request).and_then([&] {
+    return pass_on_clearances(now, caller, request);
+  });
   if (!applied) report.set_refusal(applied.error().message);
   parts_.marshal.follow(now);
 
   const Replica& replica = parts_.replica;
-  if (const orders::Book book = replica.book_with_aside(); request.digest() != book.digest())
-    *report.mutable_book() = book.message();
-  // A hold must not wait for the book.
-  if ((request.audience() != 0 || request.has_give()) && wire::is_large(report.book()))
-    report.clear_book();
-  if (request.has_history() && request.history() != replica.history().digest()) {
-    *report.mutable_history() = replica.history().message();
-  }
+  add_orders(request, replica.book_with_aside(), replica.history(), report);
   const Confirmation confirmation =
       replica.confirmation(now, applied && replica.is_sure() ? caller.version : UINT64_MAX);
   report.mutable_holders()->Add(confirmation.holders.begin(), confirmation.holders.end());
   report.set_disk_trouble(replica.disk_trouble());
   if (report.disk_trouble().empty() && applied && (request.has_give() || request.has_lift()))
     report.set_disk_trouble(replica.is_sure() ? confirmation.obstacle : why_it_waits(now));
-  report.set_catching_up(!replica.is_sure() ||
-                         (request.has_roll_call() && !replica.knows_the_robots(now)));
-  for (const ServerLink& server : parts_.pool.servers()) {
-    if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
-      report.add_versions(server.model_version());
-    }
-  }
-  if (request.has_roll_call()) parts_.marshal.call_roll(now, request.roll_call(), report);
+  if (report.disk_trouble().empty() && request.has_give() && parts_.voting.is_hub())
+    report.set_disk_trouble(
+        "this order binds NO customer's robot; for those, use the estate's key");
+  report.set_catching_up(!replica.is_sure());
   report.mutable_region()->Add(region_.begin(), region_.end());
-  send(now, caller, answer);
-  return true;
+}
+
+void OperatorHandler::answer_for_estate(Instant now, Caller& caller, wire::OrderRequest& request,
+                                        wire::OrderReport& report) {
+  // The key alone says whose book a customer writes in.
+  if (caller.site != wire::kEstate && request.has_give())
+    request.mutable_give()->mutable_robots()->set_site(caller.site);
+  if (caller.site != wire::kEstate && request.has_lift())
+    request.mutable_lift()->mutable_order()->mutable_robots()->set_site(caller.site);
+  // A desk names only the robot, and other customers must not read of that.
+  if (const auto& names = request.give().robots().names();
+      caller.site == wire::kEstate && names.size() == 1) {
+    const std::size_t slash = names[0].find_first_of("/*?[\\");
+    if (slash != std::string::npos && names[0][slash] == '/')
+      request.mutable_give()->mutable_robots()->set_site(names[0].substr(0, slash));
+  }
+  const Result<> applied = apply_to_estate(now, caller, request).and_then([&] {
+    return pass_on_clearances(now, caller, request);
+  });
+  if (!applied) report.set_refusal(applied.error().message);
+  parts_.marshal.follow(now);
+
+  Voting& voting = parts_.voting;
+  add_orders(request, parts_.estate.gazette(now, caller.site).book(),
+             parts_.estate.history(caller.site), report);
+  // A mere order is for the voters. A roll call or a desk must find every hub that has robots.
+  const bool needs_robots = request.has_roll_call() ||
+                            !(request.audience() != 0 || request.has_give() || request.has_lift());
+  const Confirmation confirmation =
+      voting.confirmation(now, applied ? caller.version : UINT64_MAX, needs_robots);
+  report.mutable_holders()->Add(confirmation.holders.begin(), confirmation.holders.end());
+  report.set_disk_trouble(voting.disk_trouble());
+  if (report.disk_trouble().empty() && applied && (request.has_give() || request.has_lift()))
+    report.set_disk_trouble(confirmation.obstacle);
+  report.set_catching_up(!voting.is_sure());
 }
 
 void OperatorHandler::send(Instant now, Caller& caller, const wire::Envelope& answer) {
@@ -102,8 +159,9 @@ std::string OperatorHandler::why_it_waits(Instant now) const {
       fmt::join(parts_.replica.awaited(now), ", "));
 }
 
-wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
-  const orders::Book& book = parts_.replica.book();
+wire::OrderId OperatorHandler::reserve(Instant now, Caller& caller, std::uint64_t audience) {
+  if (!caller.site.empty()) audience = stable_hash(caller.site);
+  const orders::Book& book = parts_.marshal.gazette(now, caller.site).book();
   const auto is_used = [&](const wire::OrderId& id) {
     const orders::Id whole = orders::id_of(id.series(), id.number());
     return book.find(whole) != nullptr || book.is_lifted(whole);
@@ -116,21 +174,27 @@ wire::OrderId OperatorHandler::reserve(Caller& caller, std::uint64_t audience) {
       unused_.erase(spare);
       continue;
     }
-    if (last_ids_.size() > kMostAudiences) last_ids_.clear();
+    if (last_ids_.size() > (parts_.voting.is_hub() ? kMostAudiencesOfAHub : kMostAudiences))
+      last_ids_.clear();
     wire::OrderId& last = last_ids_[audience];
     if (last.number() == 0) last.set_series(static_cast<std::uint32_t>(random_()));
+    if (!caller.site.empty()) {
+      const std::uint32_t bit = caller.site == wire::kEstate ? orders::kVendorsBit : 0;
+      last.set_series((last.series() & ~orders::kVendorsBit) | bit);
+    }
     last.set_number(last.number() + 1);
     own = {audience, last};
   }
   return own->id;
 }
 
-Result<> OperatorHandler::pass_on_clearances(Instant now, const wire::OrderRequest& request) {
+Result<> OperatorHandler::pass_on_clearances(Instant now, const Caller& caller,
+                                             const wire::OrderRequest& request) {
   if (request.clearances().empty()) return {};
   if (!request.has_lift()) return fail("a clear needs its entry for the history");
-  TRY(check_may_free_robots());
+  if (caller.site.empty()) TRY(check_may_free_robots());
   for (const wire::Clearance& clearance : request.clearances()) {
-    parts_.marshal.pass_on(now, clearance, request.lift());
+    parts_.marshal.pass_on(now, caller.site, clearance, request.lift());
   }
   return {};
 }
@@ -165,11 +229,7 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
   if (signature.by() != caller.name) return fail("this key signs only as {}", caller.name);
   const std::string key = network_.key_at(caller.channel.link());
   if (gives) {
-    const auto own = std::exchange(caller.reserved, std::nullopt);
-    if (own && own->id.series() != request.give().id().series() &&
-        unused_.size() < kMostAudiences) {
-      unused_.push_back(*own);
-    }
+    const auto own = set_reserved_aside(caller, request.give());
     TRY(check_order(request.give()));
     const std::string& first_by = request.give().first_by();
     if (request.unasked() && revoked_operators_.contains(first_by))
@@ -195,6 +255,56 @@ Result<> OperatorHandler::apply(Instant now, Caller& caller, const wire::OrderRe
   caller.change = std::move(change);
   caller.version = parts_.replica.version();
   return {};
+}
+
+Result<> OperatorHandler::apply_to_estate(Instant now, Caller& caller,
+                                          const wire::OrderRequest& request) {
+  if (!request.has_give() && !request.has_lift()) return {};
+  // It steers no customer meanwhile, and may not know that this key is withdrawn.
+  if (!parts_.voting.is_sure()) {
+    return fail("it changes no order until it has caught up. It waits for [{}]",
+                fmt::join(parts_.voting.awaited(now), ", "));
+  }
+  const bool gives = request.has_give();
+  if (gives && request.has_lift()) return fail("a request may give or lift, but not both");
+  std::string change =
+      gives ? request.give().SerializeAsString() : request.lift().SerializeAsString();
+  if (change == caller.change) return {};
+  const wire::Signature& signature = gives ? request.give().given() : request.lift().lifted();
+  if (signature.by() != caller.name) return fail("this key signs only as {}", caller.name);
+  EstateBooks& books = parts_.estate;
+  if (gives) {
+    const wire::Order& order = request.give();
+    set_reserved_aside(caller, order);
+    if (order.kind() == wire::Order::CLEAR) return fail("a clear is no standing order");
+    TRY(orders::check(order));
+    // Only voters write a new order, or each of many hubs could fill the same book at once.
+    if (parts_.voting.is_voter() || books.has(caller.site, order)) {
+      TRY(books.admit(now, caller.site, order));
+      books.give(order);
+    } else {
+      caller.change.clear();
+      caller.version = UINT64_MAX;
+      return books.check(caller.site, order);
+    }
+  } else {
+    TRY(orders::check(signature));
+    if (change.size() > 2 * orders::kMaxOrderBytes) return fail("the lift is too large");
+    TRY(books.admit(now, caller.site, request.lift()));
+    if (!request.clearances().empty() && orders::has_area(request.lift().order())) return {};
+    books.lift(request.lift());
+  }
+  caller.change = std::move(change);
+  caller.version = books.version();
+  return {};
+}
+
+std::optional<OperatorHandler::Reserved> OperatorHandler::set_reserved_aside(
+    Caller& caller, const wire::Order& given) {
+  auto own = std::exchange(caller.reserved, std::nullopt);
+  if (own && own->id.series() != given.id().series() && unused_.size() < kMostAudiences)
+    unused_.push_back(*own);
+  return own;
 }
 
 }  // namespace leash::relay

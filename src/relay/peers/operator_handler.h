@@ -41,10 +41,17 @@ class OperatorHandler {
     BookVersion version = 0;  // One that has that change.
   };
 
-  Result<> pass_on_clearances(Instant now, const wire::OrderRequest& request);
+  void answer_for_site(Instant now, Caller& caller, const wire::OrderRequest& request,
+                       wire::OrderReport& report);
+  void answer_for_estate(Instant now, Caller& caller, wire::OrderRequest& request,
+                         wire::OrderReport& report);
+  Result<> pass_on_clearances(Instant now, const Caller& caller, const wire::OrderRequest& request);
   static void send(Instant now, Caller& caller, const wire::Envelope& answer);
-  wire::OrderId reserve(Caller& caller, std::uint64_t audience);
+  wire::OrderId reserve(Instant now, Caller& caller, std::uint64_t audience);
+  // Ends the reservation, and returns it. An id that the order has not used serves a later one.
+  std::optional<Reserved> set_reserved_aside(Caller& caller, const wire::Order& given);
   Result<> apply(Instant now, Caller& caller, const wire::OrderRequest& request);
+  Result<> apply_to_estate(Instant now, Caller& caller, const wire::OrderRequest& request);
   [[nodiscard]] Result<> check_order(const wire::Order& order) const;
   [[nodiscard]] Result<> check_may_free_robots() const;
   [[nodiscard]] std::string why_it_waits(Instant now) const;

@@ -32,7 +32,9 @@ struct Parts {
         pool(network),
         scheduler(fleet, pool, counts, options.max_wait, options.ride, seed, std::move(tell)),
         delivery(fleet, pool, counts, options.on_plan),
-        replica(now, options.name, std::move(options.orders), mesh, network) {}
+        replica(now, options.name, options.orders, mesh, network),
+        voting(now, options.name, options.hubs, options.orders.catch_up == CatchUp::kAlone,
+               options.estate_orders, estate, hubs, network, seed) {}
 
   Options options;
   Counts counts;
@@ -48,7 +50,9 @@ struct Parts {
   Supply supply;
   Instant running_wanted_until = Instant::min();  // By some server's model.
   Replica replica;
-  Marshal marshal{replica, fleet, pool};
+  EstateBooks estate{options.estate_orders};
+  Voting voting;
+  Marshal marshal{replica, estate, voting, fleet, pool};
 };
 
 }  // namespace leash::relay

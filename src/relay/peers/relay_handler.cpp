@@ -29,9 +29,23 @@ bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message)
 }
 
 bool RelayHandler::on_hubs_message(Instant now, LinkId link, const wire::Envelope& message) {
-  if (message.has_hello()) parts_.hubs.on_hello(now, link, message.hello());
-  if (message.has_directory()) parts_.hubs.on_directory(message.directory());
-  return message.has_hello() || message.has_directory();
+  switch (message.body_case()) {
+    case wire::Envelope::kHello:
+      parts_.hubs.on_hello(now, link, message.hello());
+      return true;
+    case wire::Envelope::kOrderNews:
+      if (!parts_.voting.on_news(now, link, message.order_news())) return false;
+      parts_.marshal.follow(now);
+      return true;
+    case wire::Envelope::kReceipt:
+      parts_.hubs.courier(link).on_receipt(now, *parts_.hubs.channel(link), message.receipt());
+      return true;
+    case wire::Envelope::kDirectory:
+      parts_.hubs.on_directory(message.directory());
+      return true;
+    default:
+      return false;
+  }
 }
 
 }  // namespace leash::relay

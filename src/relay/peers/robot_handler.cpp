@@ -106,7 +106,7 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
     echo.set_wants_sample(true);
     sample_asked_ = robot.heard();
   }
-  if (!parts_.fitness.open() || !parts_.replica.steers()) echo.set_welcome(wire::CLOSED);
+  if (!parts_.fitness.open() || !parts_.marshal.steers(robot.site)) echo.set_welcome(wire::CLOSED);
   echo.set_throttle_ms(parts_.overload.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
   echo.set_wants_running(robot.heard() < parts_.running_wanted_until);
