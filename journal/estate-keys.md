@@ -46,3 +46,34 @@ Nothing is sent, so nothing can be missed. The cost is a limit of 32 replacement
   with one hub.
 - **A generation in the site's secret.** No customer holds that secret, so there is nothing to replace.
 - **Site names that hide the customer.** The vendor can choose such names, and the manual says to.
+
+## Measured
+
+On a machine that was busy with other work, with 10,000 keys of 2,000 sites in the keyring:
+
+| | time |
+| --- | --- |
+| `leash keys customer`, with four robots | 0.39 to 0.55 s. It reads and rewrites the 1.1 MB keyring, so that grows with the estate |
+| `leash keys revoke`, until both hubs have answered | 0.6 s, with 6,000 entries already revoked |
+| a hub that was down, from its start until it has saved those 6,000 | 0.3 s |
+
+## In the lab
+
+A customer's robot is told of two hubs in each zone, and no distances. A roster kept one directory, so a robot stayed in the zone of whichever of two hubs, drawn by hash, answered first.
+Now it dials all at once, and ranks the zone of the first to answer above the others. Means of seeds 811 to 813, on a twentieth of the estate, simulated:
+
+| | m a server-second | fresh | jolts a metre | stops in 100 m |
+| --- | --- | --- | --- | --- |
+| one keyring, and robots that are told their nearest zone | 8.68 | 0.914 | 0.40 | 5.7 |
+| customers, with the old roster | 8.56 | 0.899 | 0.49 | 7.6 |
+| **customers, with a home** | 8.66 | 0.916 | 0.41 | 5.9 |
+| where large places have their own relays: one keyring | 8.15 | 0.827 | 0.81 | 10.5 |
+| the same, with customers | 8.03 | 0.804 | 1.08 | 12.1 |
+
+- The last row's loss was not traced. Each zone now plans for every customer that can reach it, which changes the shares of a short pool.
+- With a zone cut off, on seed 811, the fleet kept 78% of its pace and waited up to 16 s, against 70% and 27 s. A robot still has no standby in another zone.
+- The home is chosen once, so a lost handshake can leave a robot in a further zone until it restarts.
+- The whole estate ran for 12 s with no broken promise, in 7 minutes of one core. All 45 of its hubs steered.
+- As real processes, 75 robots drove 5.35 and 5.41 m a server-second, and 4.88 on a run with stalls, against 5.28 and 5.39 with one keyring. The twentieth needs eight cores.
+  It kept every promise in three runs, and drove 7.99 m in the one that had them.
+- **A wrong guess:** at first every robot went to one hub, and the roster was blamed. The simulator had dropped the mark of a link between hubs as it crossed a path, so all zones became one mesh.
