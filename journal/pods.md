@@ -1,0 +1,126 @@
+# Pods: forming batches at the GPUs
+
+Area: pacing. Status: current.
+
+All figures are simulated, at expiry 500 unless stated, on pi0.5's curve (42 ms for one row, 87 for five). *Metres* are for each server-second. *Smooth* is a fresh share of 0.97 and 0.2 jolts a metre.
+*Small* is 48 sites of 8 to 39 robots, of which about 550 move. *The tenth* is `bench/region.py --tenth`, and *one site* has 370 robots. Their GPUs are in two zones and a cloud.
+
+## The problem
+
+A server lent each GPU whole to one relay, which had to fill its batches alone. A site with two GPUs has a departure each 44 ms, so its robots called on every second or third frame, in half-empty batches.
+Small sites needed 105 GPUs for a smooth ride, and the same robots at one site 60. With 120 sites of one robot, a GPU drove a tenth of what it drove for one site.
+
+## The roofline
+
+Camera, radio, paths, sync and the last part of a tick take 102 ms of a lease. So stride + wait + call is at most 398 ms. At 15 frames a second that allows every fourth frame, in batches of four robots and the known row.
+A GPU then carries 12.0 robots, or 11.7 after trials, which is 11.2 m. Small sites thus need 46 GPUs at least, the tenth 54 and one site 21.
+
+## Designs
+
+These are smooth robots a GPU for small sites, in a separate model that was checked against the simulator at one site.
+
+| design | robots | why not |
+| --- | --- | --- |
+| whole slots; with instant, ideal lending | 5.3; 5.6 | Lending was not the limit. |
+| a queue at each GPU, with fixed homes or the better of two | 5.6 | A frame waits out a running call. That is why [the first pooled queues](far-slots.md) failed. |
+| reserved departures; one dispatcher for each zone | 10.7 | The seat book or the dispatcher needs an owner, whose death is a zone's. |
+| relays moved into the zones | 9.9 | All sites share a keyring. |
+| standing seats | 9.9 | Cameras drift, so each robot changes seats every 2 s. |
+| **one queue before 8 GPUs;** before 4; before 2 | **10.5;** 9.8; 8.1 | |
+| the same, routed at random | 9.6 | A robot that keeps to one pod comes at a steady beat. |
+| the same, with no known row | 13.1 | Mixed rows would drive robots. |
+
+A [prototype](paths/pods-prototype.patch) lent each pod's time as about 94 small slots. It showed that credit with no overdraft gives a fresh share of 0.95, that a fixed overdraft collapses a short pool,
+and that a pod of one GPU drives 6.4 m where a lone server drives 11.4. So a server of one GPU keeps its old path.
+
+## What was built, unlike the prototype
+
+- **Credit is a fraction of a slot.** Plans, reserves, caps and status keep their unit, and pods mix with lone servers. A pure function divides it, in place of the dice that move whole slots.
+- **Credit follows homes.** Relays place robots by each pod's measured load, and ask where they have placed them. Homes that follow credit would give a site of 11 robots a fifth of a robot at each of 60 pods, which no meter could hold it to.
+- **The relay still chooses the stride, the batch and the ride,** and names the batch in each request. The prototype's own rule for frames did no better (0.17 jolts against 0.18), and had no rough ride.
+- **The governor goes by use, not by waits.** Waits are flat until the pod is full, and then jump. Governed by waits, with routing by load over fill, one site on 22 GPUs swung between idle and overrun, and had a fresh share of 0.84.
+- **A relay does not time a pod,** nor blame it for each row of a hung call. Each tail call had moved a pod to another tier, and all its robots with it. That cost `batching` about 8%.
+- **An unshared pod of a model that does not batch lends whole slots.** On credit, `empty` drove 0.125 m against 0.255. Its plans last 100 ms, and ten slots fall free only every 35 ms. A relay sees 200, and always has a new frame.
+
+## Results
+
+Means of three seeds that nothing was tuned on, with pods of up to 10. Runs last 30 s after 20, or 25 s for the files in `scenarios`. No promise broke.
+
+| fleet, GPUs | metres | fresh; worst site | jolts | stops in 100 m | longest wait, s | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| small, 50 | 10.21 | 0.973; 0.961 | 0.13 | 1.8 | 3.5 | smooth at 10.0 |
+| the tenth, 60 | 10.09 | 0.972; 0.967 | 0.15 | 2.1 | 3.9 | smooth at 9.8 |
+| one site, 22 | 10.40 | 0.971 | 0.15 | 2.2 | 3.8 | smooth at 10.2 |
+| small, 40 | 11.10 | 0.789; 0.702 | **0.62** | 9.7 | 7.7 | 10.5 at 0.4 jolts |
+| the tenth, 45, on one seed; without pods | 11.53; 11.04 | 0.742; 0.688 without | 1.6; 2.1 | 14; 12 | 8.1; 8.2 | no less far |
+| a twentieth of the estate, 27; without pods | 8.79; 8.66 | 0.943; 0.917 without | 0.22; 0.41 | 4.4; 6.1 | 14.9; 15.5 | |
+| twelve sites of ten, 30 ms from 50 GPUs of a 350 ms model, at expiry 1,200 | 1.70 | 0.745; 0.717 | 0.70 | 14.8 | 7.3 | 85% of one LAN's 1.87 |
+
+The last fleet drives 1.53 m without pods. The whole region on 600 GPUs has not been measured.
+
+| scenario | without pods | with | scenario | without pods | with |
+| --- | --- | --- | --- | --- | --- |
+| `empty` | 0.258 | 0.256 | `far/a-gpus-08` | 11.47 | 11.53 |
+| `strict-board` | 0.085 | **0.082** | `far/b-rtt-030` | 9.29 | 11.46 |
+| `uneven` | 0.310 | 0.308 | `far/b-rtt-060` | 10.64 | 10.66 |
+| `radio/everyday` | 0.226 | 0.225 | `far/c-robotrtt-060` | 10.52 | 10.92 |
+| `batching` | 12.92 | **11.87** | `radio/batching` | 12.09 | **11.40** |
+| `radio/cameras-batching` | 9.86 | **9.47** | | | |
+
+The far and unbatched fleets ran before the last change, which only spares robots of withheld batches. Bold figures miss their aim, which in the second table was to lose under 2%. In the three `batching` fleets one relay has 15 GPUs and a rough ride, so every millisecond of waiting costs speed. Its own queue stands before all 15, and a pod's before 7 or 8.
+A frame waits about 25 ms there, on a stride of 270.
+
+## Each rule's gain by itself
+
+Every robot moves, at 8 or 16 sites, on 22 GPUs in three pods, for 15 s, on an earlier build with a switch for each rule. The first column is a mean of two seeds, and the others one. Differences under 0.003 of fresh share, 0.04 jolts or 0.2 m are noise.
+
+| taken out | 240 robots: fresh; jolts | 285: metres; jolts | 400: metres; jolts |
+| --- | --- | --- | --- |
+| nothing | 0.967; 0.20 | 10.9; 0.41 | 11.9; 2.6 |
+| waiting for a short batch to fill | 0.964; 0.23 | 10.7; 0.47 | 11.9; 2.7 |
+| homes by load, for homes at random | 0.958; 0.31 | 10.9; 0.41 | 11.7; 2.6 |
+| credit beyond the slots | 0.966; 0.21 | 10.8; 0.40 | 12.0; 2.7 |
+| the governor, for a fixed fill of 1.2 | 0.966; 0.21 | 11.2; 0.94 | 10.3; 1.8 |
+| the relay's patience with a queued frame | 0.968; 0.20 | 10.7; 0.40 | 12.0; 2.7 |
+| due times by speed, for one leeway for all late rows | 0.964; 0.21 | 10.8; 0.39 | 11.8; 2.7 |
+| the bound on the queue | 0.966; 0.20 | 10.8; 0.41 | 12.1; 2.6 |
+| giving up a late row early | 0.962; 0.35 | 10.5; 0.86 | 11.0; 3.1 |
+| the cheapest smooth batch, for the fastest | 0.958; 0.27 | 10.9; 0.41 | 11.9; 2.6 |
+| the limit on denser strides | 0.958; 0.26 | 10.8; 0.39 | 11.9; 2.6 |
+| the lower threshold of a smooth ride | 0.964; 0.21 | 10.7; 0.45 | 11.9; 2.6 |
+
+Several rules show nothing here. The bound on the queue and the due times by speed each gained 2 to 4% on `batching`. The relay's patience showed no gain anywhere, and is the first to try deleting.
+
+## Where the GPUs' time goes
+
+Percentages of provisioned time for small sites. A row is priced at a fifth of a five-row call.
+
+| | lone GPUs, 105 | pods, 50 |
+| --- | --- | --- |
+| idle: no frame is due | 9.0 | 0.8 |
+| idle: a batch gathers, or is on its way | 15.2 | 5.3 |
+| empty seats | 18.4 | 2.6 |
+| the known row | 10.9 | 17.5 |
+| trials | 1.5 | 2.3 |
+| calls slower than the median | 1.2 | 1.6 |
+| answers that drove nothing | 0.6 | 1.1 |
+| plans that overlap by under a frame | 4.4 | 5.7 |
+| plans that overlap by whole frames | 7.7 | 0.1 |
+| **driven** | **31.0** | **63.0** |
+
+A frame's 500 ms, as median and slowest 1%: camera 45 and 50, uplink 10 and 39, to the pod 10 and 21, queue 6 and 45, model 87 and 104, back 8 and 19, downlink 4 and 8, sync 11 and 12, tick 10 and 20. Its plan then drives for 260.
+The pool is within 9% of its limit. The largest loss left is the known row, which only larger batches spread. This curve ends at five rows.
+
+## What failed
+
+- **Putting trials off to a lull** saved 0.02 jolts a metre. It was taken out, since it delayed the finding of a mix-up by up to a second. The harm had come from GPUs that reach their 64th batch together, so each now starts its count elsewhere.
+- **Sending alone every robot of an unanswered batch** cost `batching` 8%. Most such batches are withheld by the proof, at no robot's fault.
+- **Counting no rejection against a GPU** let one that rejects every frame take 63% of its pod's metres.
+- **Rationing retries by credit** left a pod's only robot standing, since a robot that cannot be served asks for none. Retries now go by the pod's load.
+- **A lie about other pods cannot be caught.** Dividing each pod by plans alone would end that gain, but would starve pinned robots, and sites that hear few pods.
+
+## Loops and constants
+
+The aim was fewer of both, and was missed. The scheduler had 215 named constants and has 224. The relay's timing and servers had 106 and have 113, and `server/pod` adds 29.
+To about 35 feedback loops, pods add four: the governor, homes, setting GPUs aside, and suspects. Nothing could be deleted, since lone GPUs and whole slots remain.
+A fleet on credit uses none of seven: the correction of fill, gathering and ranking at the relay, sending ahead, spare slots, the dice within a site, the pleas between sites, and the relay's timing of servers.
