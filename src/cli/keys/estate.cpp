@@ -69,7 +69,11 @@ class HubTeller final : public wire::Node {
 Result<std::string> rest_of_config(const fs::path& pattern) {
   if (pattern.empty()) return "\n[log]\nfolder = \"/var/lib/leash-robot\"\nkeep_days = 30\n";
   config::Document document = TRY(config::Document::load(pattern));
-  if (!document.root().has("key") && !document.root().has("relays")) return document.text();
+  // It may only come first in a file.
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const std::size_t start = document.text().starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  if (!document.root().has("key") && !document.root().has("relays"))
+    return document.text().substr(start);
   return fail("{}: remove `key` and `relays`, since each robot gets its own", pattern.string());
 }
 

@@ -164,3 +164,10 @@ def test_bad_names_change_nothing(estate):
     assert (estate.folder / "estate.toml").read_text() == before
     estate.keys("issue", "c1/tug", "--role", "robot")
     assert (estate.folder / "c1/tug.key").exists()
+
+
+def test_a_pattern_may_begin_with_a_byte_order_mark(estate):
+    pattern = estate.folder / "pattern.toml"
+    pattern.write_text(pattern.read_text(), encoding="utf-8-sig", newline="\r\n")
+    estate.customer("c1", "tray")
+    estate.robot("c1/tray").drives()
