@@ -56,7 +56,8 @@ class ScriptedGpu final : public Model {
       const Failure failure({"in " + pictures}, rejects ? Failure::kRejected : Failure::kFault);
       outputs.assign(outputs.size(), tl::unexpected(failure));
     }
-    const Duration takes = fails ? 1ms : first_row * (3 + std::ssize(outputs)) / 4;
+    const bool hangs = pictures.find("heavy") != std::string::npos;
+    const Duration takes = fails ? 1ms : hangs ? 2s : first_row * (3 + std::ssize(outputs)) / 4;
     board_.after(takes,
                  [=, this, id = call.id] { listener->on_model_done(board_.now(), id, outputs); });
   }
@@ -86,6 +87,10 @@ class SiteRelay final : public rig::Puppet {
     // A robot's view changes slowly.
     const bool is_spoilt = robot < spoilt_robots && frame / robots % 2 == 0;
     observation.add_images(fmt::format("{}/{}{}", name, robot, is_spoilt ? "/spoilt" : ""));
+    if (robot < heavy_robots) {
+      observation.set_images(0, observation.images(0) + "/heavy");
+      request.set_slow_frame(true);
+    }
     pictures_[frame] = observation.images(0);
     request.set_observation(observation.SerializeAsString());
     send("pod", message);
@@ -109,6 +114,7 @@ class SiteRelay final : public rig::Puppet {
   std::uint32_t sooner_us = 200'000;
   std::uint64_t robots = 25;
   std::uint64_t spoilt_robots = 0;
+  std::uint64_t heavy_robots = 0;
   std::string pin;
   wire::Offer offer;
   std::vector<wire::Answer> answers;
@@ -284,6 +290,16 @@ TEST_F(PodTest, OneSitesBadFramesSpoilFewBatchesAndNoWordOfThemLeavesItsSite) {
     return answer.rejected() && answer.reason().starts_with("in south/");
   };
   EXPECT_GT(std::ranges::count_if(south_.answers, tells), 40);
+}
+
+TEST_F(PodTest, ARobotWhoseFramesHangTheModelTakesOneGpuAtMost) {
+  north_.each_s = south_.each_s = 50;
+  south_.heavy_robots = 1;
+  for (int look = 0; look < 20; ++look) {
+    run_for(500ms);
+    EXPECT_GE(pod_.view().slots, 3);
+    EXPECT_GT(north_.count(wire::Answer::ANSWERED), 20);
+  }
 }
 
 TEST_F(PodTest, TheModelsWordsOnABatchReachNobody) {

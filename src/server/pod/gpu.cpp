@@ -31,7 +31,9 @@ Gpu::Gpu(std::string name, Model& model, Owner& owner, const Options& options, d
                warn("GPU " + name + ": " + text);
              }),
       phase_(phase),
-      view_{.name = std::move(name)} {}
+      view_{.name = std::move(name)} {
+  model_.shun_slow_frames();
+}
 
 void Gpu::start(Instant now, std::vector<PodRow> rows, bool is_copy) {
   if (rows.size() > 1 && !std::exchange(is_phased_, true)) model_.hasten_trial(phase_);

@@ -134,7 +134,9 @@ class Pod final : public Logic, private Gpu::Owner {
     const auto planned = static_cast<int>(
         std::clamp<std::size_t>(alone ? 1 : request.planned_rows(), 1, rack_.usual().size()));
     const bool overdrawn = is_overdrawn(from, request);
-    const bool has_room = overdrawn ? has_slack() && !tab.claim.capped : !is_crowded();
+    // A robot whose frames hang the model would take one GPU after another.
+    const bool has_room = !(doubted && is_running(from, request.robot())) &&
+                          (overdrawn ? has_slack() && !tab.claim.capped : !is_crowded());
     view_.overdrawn += overdrawn ? 1 : 0;
     if (!overdrawn) governor_.on_row(rack_.price_of(planned));
     std::optional<Row> row = admit(now, from, request, has_room);
@@ -161,6 +163,17 @@ class Pod final : public Logic, private Gpu::Owner {
     if (!whole_) return tabs_.at(from.link()).meter.overdrawn();
     // One call may wait for each slot that is lent.
     return std::ssize(rows_of(from)) >= lent_to(from) * (request.may_wait() ? 2 : 1);
+  }
+
+  [[nodiscard]] bool is_running(const Borrower& relay, const std::string& robot) const {
+    const auto is_its = [&](const PodRow& row) {
+      return row.asker == relay.link() && row.answer.robot() == robot;
+    };
+    const auto has_it = [&](const auto& run) {
+      return std::ranges::any_of(run.second.rows, is_its);
+    };
+    return std::ranges::any_of(
+        rack_.gpus(), [&](const Gpu& gpu) { return std::ranges::any_of(gpu.runs(), has_it); });
   }
 
   [[nodiscard]] bool is_crowded() const {
