@@ -219,9 +219,14 @@ std::uint64_t drive_beside_a_rogue(std::string_view input) {
   std::deque<relay::Relay> hubs;
   for (const std::string& name : addresses) {
     rig::Port& port = board.add(name, wire::Role::kRelay);
-    hubs.emplace_back(board.now(), relay::Options{name, name, addresses}, port, 1);
+    relay::Options options{name, name, addresses, addresses};
+    options.estate_orders.save = [&, at = hubs.size()](const wire::Kept&, std::uint64_t version) {
+      board.after(1ms, [&, at, version] { hubs[at].on_estate_orders_saved(version, {}); });
+    };
+    hubs.emplace_back(board.now(), options, port, 1 + hubs.size());
     plugs.emplace_back(port, hubs.back(), rules);
   }
+  board.run_for(4s);  // The voters meet.
   SteadyModel model(board);
   rig::Port& port = board.add("pool", wire::Role::kServer);
   server::Server server(board.now(), {"pool", addresses, 8}, port, model, 1);
