@@ -54,3 +54,9 @@ Three such waits at the start and credit for two more lost 5 to 6% on the three 
 
 [The manual](../docs/models.md#a-model-must-not-remember-earlier-calls) lists what can pass. The worst is a race that strikes few calls: the trial then mostly clears the model.
 Only the server's log gives the reason for a refusal. Status shows a server with no model.
+
+## The trial's frames differ in task
+
+At first both made-up frames had one task. A tester's model, whose plan depended only on the instruction and a little noise, passed that trial while it lagged, and a robot that was
+told to wait drove 9.65 m. Two robots that alternate get each other's plans steadily, so no plan jumps, and no frame is repeated. The second frame now says "stop and wait". A second
+trial, as `--check` makes, would have doubled the 60 calls that a sampling model needs to join. If the model refuses that task, the trial starts again with one task.

@@ -12,8 +12,8 @@ namespace {
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
 constexpr int kMostCredit = 2 * kCallsPerRepeat;
-// Made-up frames all have one task, so the first change of task is repeated too. If those frames
-// showed nothing, so many changes are.
+// Made-up tasks may mean nothing to a model, so the first real change of task is repeated too. If
+// the made-up frames showed nothing, so many changes are.
 constexpr int kNewTaskRepeats = 3;
 constexpr int kCallsBetweenNewTasks = 8;
 constexpr std::size_t kMostSeen = 32;
@@ -70,12 +70,17 @@ void LagWatch::on_model_ready(Instant now, const std::string& version) {
   if (!trial_ || (was_lost && version != trial_->version() && !trial_->version().empty())) {
     trial_.emplace(model_->stated_width());
   }
-  if (!is_accused_) {
-    // The adapter adds no spaces to these two's instructions.
-    frames_ = {std::make_shared<wire::Observation>(make_up_frame(2).value_or(wire::Observation())),
-               std::make_shared<wire::Observation>(make_up_frame(5).value_or(wire::Observation()))};
-  }
+  if (!is_accused_) make_up_frames();
   go_on_with_trial(now);
+}
+
+void LagWatch::make_up_frames() {
+  // The adapter adds no spaces to these two's instructions.
+  wire::Observation first = make_up_frame(2).value_or(wire::Observation());
+  wire::Observation second = make_up_frame(5).value_or(wire::Observation());
+  if (!keeps_to_one_task_) second.set_instruction(kOtherTask);
+  frames_ = {std::make_shared<wire::Observation>(std::move(first)),
+             std::make_shared<wire::Observation>(std::move(second))};
 }
 
 void LagWatch::on_model_lost(Instant now) {
@@ -125,6 +130,7 @@ void LagWatch::end_trial(Instant now) {
 
 void LagWatch::join(Instant now) {
   is_newcomer_ = false;
+  keeps_to_one_task_ = false;
   has_joined_ = true;
   listener_->on_model_ready(now, *version_);
 }
@@ -144,6 +150,11 @@ void LagWatch::on_model_done(Instant now, CallId id, ModelOutputs outputs) {
 }
 
 void LagWatch::take_trial_answer(Instant now, const RowOutput& output) {
+  // A model may know only a few tasks.
+  if (!output && !is_accused_ && trial_->next() == 1 && !std::exchange(keeps_to_one_task_, true)) {
+    trial_.emplace(model_->stated_width());
+    return make_up_frames();
+  }
   const std::string load = output ? output->version().load() : "";
   const bool has_passed = load == std::exchange(load_, load) && !load.empty() && !is_accused_;
   if (!has_passed || trial_->calls() > 0 || !version_) return trial_->take(output);

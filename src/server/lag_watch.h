@@ -68,6 +68,7 @@ class LagWatch final : public Model, private ModelListener {
   void on_model_replied(Instant at, CallId id) override;
 
   void ask(Instant now, CallId id, const Frame& frame, Duration budget);
+  void make_up_frames();
   void go_on_with_trial(Instant now);
   void take_trial_answer(Instant now, const RowOutput& output);
   void end_trial(Instant now);
@@ -89,6 +90,7 @@ class LagWatch final : public Model, private ModelListener {
 
   std::optional<LagTrial> trial_;
   std::array<Frame, 2> frames_;
+  bool keeps_to_one_task_ = false;  // In this trial, since the model failed on another.
   bool is_accused_ = false;  // `frames_` got wrong answers, and no trial has cleared them since.
   bool is_newcomer_ = true;  // It has not served since it was last ready.
   std::string load_;         // That passed the last trial. Empty: the model names none.

@@ -99,7 +99,7 @@ Result<std::string> check_lag(const Config& config, Caller& caller, int width) {
   };
   Verdict verdict = TRY(try_frames());
   if (!config.instruction.name.empty()) {
-    frames[1].set_instruction("stop and wait");
+    frames[1].set_instruction(server::kOtherTask);
     const Verdict with_tasks = TRY(try_frames());
     if (verdict == Verdict::kAlike && with_tasks != Verdict::kUnknown) verdict = with_tasks;
   }

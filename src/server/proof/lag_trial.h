@@ -22,6 +22,9 @@ inline constexpr const char* kLagsComplaint =
     "plans, or on each other's. Have it wait for the GPU before it reads its output, and keep "
     "nothing from one call for the next";
 
+// For the second frame. Many models' answers depend more on the task than on a made-up picture.
+inline constexpr const char* kOtherTask = "stop and wait";
+
 // Its plan alone. A named value may be the call's time.
 Answer plan_in(const RowOutput& output);
 

@@ -53,6 +53,37 @@ def test_a_server_takes_no_model_that_lags(site):
     assert waiter.metres() == 0
 
 
+@pytest.mark.parametrize("lags", [True, False])
+def test_a_lag_shows_though_only_the_task_and_noise_decide_the_plan(site, lags):
+    random, plans = np.random.default_rng(1), [np.array([steady(0)])]
+
+    def policy(inputs):
+        time.sleep(0.02)
+        waits = b"wait" in inputs["prompt"][0]
+        plans.append(np.array([steady(0) if waits else steady(0.5, random.normal(0, 0.01))]))
+        return {"actions": plans[-1 - lags]}
+
+    server = site.server(Kserve(policy).url)
+    waiter = site.robot("wait")
+    assert wait_for(lambda: LAGS in site.said(server.name) or waiter.events("answer"), 60)
+    assert (LAGS in site.said(server.name)) == lags
+    if not lags:
+        site.robot("go").drives()
+    assert waiter.metres() == 0
+
+
+def test_a_lag_shows_though_the_model_refuses_unknown_tasks(site):
+    model = Hasty(lags=True)
+
+    def policy(inputs):
+        if any(b"wait" in prompt for prompt in inputs["prompt"]):
+            raise ValueError("unknown task")
+        return model(inputs)
+
+    server = site.server(Kserve(policy).url)
+    assert wait_for(lambda: LAGS in site.said(server.name), 60)
+
+
 def test_a_model_that_begins_to_lag_moves_no_robot_that_waits(site):
     model = Hasty(lags=False)
     server = site.server(Kserve(model).url, slots=2)
