@@ -178,6 +178,11 @@ Result<Reply> fail_for_lack_of(const std::string& version, const std::string& si
               site.empty() ? "" : " at " + site, in_quotes(version), each_in_quotes(served));
 }
 
+// A site's robots stand unless its own relays hear a server of this version. Empty: any will do.
+const std::string& last_resort_of(const wire::Order& order) {
+  return order.fallback().empty() ? order.version() : order.fallback();
+}
+
 bool all_caught_up(const Round& round) {
   return std::ranges::all_of(round.sites, &Findings::caught_up);
 }
@@ -252,8 +257,7 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
     }
   }
   if (!served.contains(version) && !manner.force) return fail_for_lack_of(version, "", served);
-  // A site's robots stand unless its own relays hear a server of the last resort.
-  const std::string& needed = fallback.empty() ? version : fallback;
+  const std::string& needed = last_resort_of(order);
   for (const Findings& site : before.sites) {
     if (std::ranges::count(site.versions, needed) == 0 && !manner.force)
       return fail_for_lack_of(needed, site.site, {site.versions.begin(), site.versions.end()});
@@ -311,7 +315,9 @@ Result<Reply> Operator::repeat(const std::string& id, const Manner& manner) cons
   if (!order.robots().site().empty()) return fail("{} is for {} alone", id, order.robots().site());
   if (order.regional() && !call->is_for_region(""))
     return fail("{} is for the whole region, and this key is not; use one for all sites", id);
-  return reply_to_repeat(order, reading, call->copy(order, reading, false));
+  std::optional<Round> copied = call->copy(order, reading, false);
+  if (copied && !manner.force) copied->needed_version = last_resort_of(order);
+  return reply_to_repeat(order, reading, copied);
 }
 
 Result<std::vector<Reply>> Operator::repeat_restraints(const Manner& manner) const {

@@ -450,6 +450,16 @@ def test_a_model_is_rolled_back_while_a_site_is_out_of_reach(office):
     office["york"].robot().drives()
 
 
+def test_a_repeated_model_names_a_site_that_has_no_server_of_it(office):
+    serve(office["leeds"], "2")
+    assert wait_for(lambda: "nav/2" in office["leeds"].status().stdout, 20)
+    office.cut("york")
+    order = office.give("model", "nav/2", "--all", "--timeout", 3, exit=5)
+    office.cut("york", False)
+    [problem] = office("repeat", order, exit=4)["problems"]
+    assert 'at york, no server has the version "nav/2"' in problem
+
+
 def test_a_new_site_gets_an_order_under_its_givers_name_and_its_own_hold_has_no_date(make_site):
     office = Office(make_site, leeds=1)
     limit = office.give("limit", 0.3, "--all")
