@@ -12,6 +12,8 @@ namespace {
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
 constexpr int kMostCredit = 2 * kCallsPerRepeat;
+// Sound plans often jump together, and that must not use up the repeat that would show a lag.
+constexpr int kMostSuspectsCredit = 32 * kCallsPerRepeat;
 // Made-up tasks may mean nothing to a model, so the first real change of task is repeated too. If
 // the made-up frames showed nothing, so many changes are.
 constexpr int kNewTaskRepeats = 3;
@@ -123,6 +125,7 @@ void LagWatch::end_trial(Instant now) {
   doubt_ = 0;
   most_doubt_ = is_random || was_accused ? kMostDoubtOfRandom : 0;
   credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit - kCallsPerRepeat;
+  suspects_credit_ = most_doubt_ == 0 ? kMostSuspectsCredit : 0;
   new_tasks_to_repeat_ = trial.verdict() == LagTrial::Verdict::kExact ? 1 : kNewTaskRepeats;
   calls_until_new_task_ = 0;
   join(now);
@@ -165,6 +168,7 @@ void LagWatch::take_trial_answer(Instant now, const RowOutput& output) {
 
 void LagWatch::end_call(Instant now, CallId id, Call call, ModelOutputs outputs) {
   credit_ = std::min(credit_ + 1, kMostCredit);
+  suspects_credit_ = std::min(suspects_credit_ + 1, kMostSuspectsCredit);
   for (std::size_t place = 0; place < std::min(call.rows.size(), outputs.size()); ++place) {
     Seen& row = call.rows[place];
     row.answer = plan_in(outputs[place]);
@@ -200,6 +204,10 @@ bool LagWatch::is_worth_a_repeat(const Seen& row, bool is_suspect) {
       seen_.front().task != row.task) {
     --new_tasks_to_repeat_;
     calls_until_new_task_ = kCallsBetweenNewTasks;
+    return true;
+  }
+  if (is_suspect && doubt_ == 0 && suspects_credit_ >= kCallsPerRepeat) {
+    suspects_credit_ -= kCallsPerRepeat;
     return true;
   }
   const bool is_due =

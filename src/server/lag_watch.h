@@ -96,8 +96,9 @@ class LagWatch final : public Model, private ModelListener {
   std::string load_;         // That passed the last trial. Empty: the model names none.
 
   Likeness likeness_;
-  std::deque<Seen> seen_;  // The newest first.
-  int credit_ = 0;         // For repeats, in calls.
+  std::deque<Seen> seen_;    // The newest first.
+  int credit_ = 0;           // For repeats, in calls.
+  int suspects_credit_ = 0;  // Likewise, but only for plans that look like another robot's.
   int new_tasks_to_repeat_ = 0;
   int calls_until_new_task_ = 0;
   std::vector<Held> held_;   // The frame of the first is with the model.
