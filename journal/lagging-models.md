@@ -60,3 +60,9 @@ Only the server's log gives the reason for a refusal. Status shows a server with
 At first both made-up frames had one task. A tester's model, whose plan depended only on the instruction and a little noise, passed that trial while it lagged, and a robot that was
 told to wait drove 9.65 m. Two robots that alternate get each other's plans steadily, so no plan jumps, and no frame is repeated. The second frame now says "stop and wait". A second
 trial, as `--check` makes, would have doubled the 60 calls that a sampling model needs to join. If the model refuses that task, the trial starts again with one task.
+
+## A reserve for false alarms
+
+One rightful jump of a plan used up the only repeat for 400 calls, and a lag that began then drove robots on each other's plans for about 1,000 ticks. Suspect plans now have a reserve of 32
+repeats, which refills by one in 400 calls, and the same run gave no wrong tick. Giving it to sampling models too took their share of useful calls under 98.5%, so they still have the gap.
+The new test also showed that the trial after an accusation chose its second frame by the wrong answer. It could then get two frames with one answer, and clear a model that lagged.

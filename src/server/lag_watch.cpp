@@ -12,7 +12,8 @@ namespace {
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
 constexpr int kMostCredit = 2 * kCallsPerRepeat;
-// Sound plans often jump together, and that must not use up the repeat that would show a lag.
+// Sound plans often jump together, and that must not use up the repeat that would show a lag. A
+// random model's plans jump all the time, so it has no such reserve.
 constexpr int kMostSuspectsCredit = 32 * kCallsPerRepeat;
 // Made-up tasks may mean nothing to a model, so the first real change of task is repeated too. If
 // the made-up frames showed nothing, so many changes are.
@@ -125,7 +126,7 @@ void LagWatch::end_trial(Instant now) {
   doubt_ = 0;
   most_doubt_ = is_random || was_accused ? kMostDoubtOfRandom : 0;
   credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit - kCallsPerRepeat;
-  suspects_credit_ = most_doubt_ == 0 ? kMostSuspectsCredit : 0;
+  suspects_credit_ = kMostSuspectsCredit;
   new_tasks_to_repeat_ = trial.verdict() == LagTrial::Verdict::kExact ? 1 : kNewTaskRepeats;
   calls_until_new_task_ = 0;
   join(now);
@@ -206,7 +207,7 @@ bool LagWatch::is_worth_a_repeat(const Seen& row, bool is_suspect) {
     calls_until_new_task_ = kCallsBetweenNewTasks;
     return true;
   }
-  if (is_suspect && doubt_ == 0 && suspects_credit_ >= kCallsPerRepeat) {
+  if (is_suspect && doubt_ == 0 && most_doubt_ == 0 && suspects_credit_ >= kCallsPerRepeat) {
     suspects_credit_ -= kCallsPerRepeat;
     return true;
   }
@@ -246,7 +247,7 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
     // are all held by now, so nothing comes before one more repeat.
     if (!differs && held_.size() > 1 && !std::exchange(repeats_again_, true)) return repeat(now);
     doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
-    if (doubt_ > most_doubt_ && has_joined_) accuse(now, first.row);
+    if (doubt_ > most_doubt_ && has_joined_) accuse(now, first.row, second);
   }
   repeats_again_ = false;
   for (Held& held : std::exchange(held_, {})) {
@@ -255,11 +256,12 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
   }
 }
 
-void LagWatch::accuse(Instant now, const Seen& row) {
-  // The trial needs a second frame whose answer differs, as another task's or robot's may.
+void LagWatch::accuse(Instant now, const Seen& row, const Answer& repeated) {
+  // The trial needs a second frame whose answer differs, as another task's or robot's may. Under
+  // a lag, the row's own answer is the repeated one.
   const auto unlikeness = [&](const Seen& other) {
     return std::tuple(other.frame != nullptr && other.frame != row.frame, other.task != row.task,
-                      other.robot != row.robot, likeness_.gap(other.answer, row.answer));
+                      other.robot != row.robot, likeness_.gap(other.answer, repeated));
   };
   const auto other = std::ranges::max_element(seen_, {}, unlikeness);
   frames_ = {row.frame, other != seen_.end() && other->frame ? other->frame : frames_[1]};

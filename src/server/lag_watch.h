@@ -80,7 +80,7 @@ class LagWatch final : public Model, private ModelListener {
   [[nodiscard]] bool looks_like_anothers(const Seen& row) const;
   void repeat(Instant now);
   void end_repeat(Instant now, const RowOutput& again);
-  void accuse(Instant now, const Seen& row);
+  void accuse(Instant now, const Seen& row, const Answer& repeated);
 
   Warn warn_;
   ModelListener* listener_ = nullptr;

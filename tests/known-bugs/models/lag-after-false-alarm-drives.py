@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Robots' plans rightly jump to each other's, which uses up each GPU's repeat. Then one GPU of
-the pod begins to give each call the answer of the call before. The control has no jumps."""
+"""Robots' plans rightly jump to each other's, which uses up a sampling model's repeat. Then
+one GPU begins to give each call the answer of the call before. The control has no jumps."""
+import random
 import time
 
 from rig import NUMBERED, SMALL, Kserve, now, steady
@@ -15,7 +16,7 @@ def gpu(is_flawed):
     def policy(inputs):
         time.sleep(0.05)
         state = inputs["observation/state"].ravel()
-        plan = steady(0.2 * float(state[5]) % 0.9, 0.01 * float(state[0] % 1))
+        plan = steady(0.2 * float(state[5]) % 0.9, random.gauss(0, 0.002))
         late, before[0] = before[0], plan
         return {"actions": late if is_flawed and lagging else plan}
     return Kserve(policy).url

@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pytest
 
-from rig import SMALL, Kserve, slow, steady, wait_for
+from rig import NUMBERED, SMALL, Kserve, now, slow, steady, wait_for
 
 LAGS = "depends on the frames before it"
 
@@ -93,6 +93,27 @@ def test_a_model_that_begins_to_lag_moves_no_robot_that_waits(site):
     model.lags = True
     assert wait_for(lambda: LAGS in site.said(server.name) or waiter.metres() > 0, 60)
     assert waiter.metres() == 0
+
+
+def test_a_lag_that_begins_after_plans_have_rightly_jumped_moves_no_robot_that_waits(site):
+    lags, plans = [], [steady(0)]
+
+    def policy(inputs):
+        time.sleep(0.02)
+        plans.append(steady(0.2 * float(inputs["observation/state"].ravel()[5]) % 0.9))
+        return {"actions": plans[-2 if lags else -1]}
+
+    server = site.server(Kserve(policy).url, SMALL + NUMBERED)
+    mover, waiter = site.robot().drives(), site.robot().drives()
+    for numbers in (2, 1), (1, 2), (2, 1), (2, 0):
+        for robot, number in zip((mover, waiter), numbers):
+            robot.do(f"number = {number}")
+        calls = len(plans)
+        assert wait_for(lambda: len(plans) > calls + 12, 60)
+    assert wait_for(lambda: waiter.do("v") == 0, 60)
+    lags.append(now())
+    assert wait_for(lambda: LAGS in site.said(server.name) or waiter.metres(lags[0]) > 0, 60)
+    assert waiter.metres(lags[0]) == 0
 
 
 def test_a_policy_that_samples_with_no_seed_drives(site):
