@@ -63,16 +63,24 @@ built() {
   grep -q "^compile $1: ok" build-checks/results
 }
 
+# with_listing BUILDER FOLDER OPTION... CTest lists a build's tests into files when it first runs,
+# and two that did so at once would garble them.
+with_listing() {
+  "$@"
+  ctest --test-dir "$2" --show-only | tail -1
+}
+
 build_release() {
-  step 'compile build' compile build all -DLEASH_TESTS=ON || true
+  step 'compile build' with_listing compile build all -DLEASH_TESTS=ON || true
 }
 
 build_asan() {
-  step 'compile build-asan' sanitized build-asan 'unit_tests threaded_tests' address,undefined || true
+  step 'compile build-asan' with_listing sanitized build-asan 'unit_tests threaded_tests' \
+    address,undefined || true
 }
 
 build_tsan() {
-  step 'compile build-tsan' sanitized build-tsan threaded_tests thread || true
+  step 'compile build-tsan' with_listing sanitized build-tsan threaded_tests thread || true
 }
 
 real_sites() {
@@ -165,7 +173,7 @@ summary() {
 
 whole_test() {
   rm -rf $logs && mkdir -p $logs && : >build-checks/results
-  export -f compile sanitized suite real
+  export -f with_listing compile sanitized suite real
   # On a host that keeps stalling, no trial is repeated after this, so that the run still ends.
   export LEASH_RETRY_UNTIL=$(($(date +%s) + (JOBS < 8 ? 86400 : 1800)))
   if [[ -n ${LEASH_TEST_ALL:-} ]]; then
