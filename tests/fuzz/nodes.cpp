@@ -249,7 +249,7 @@ std::uint64_t drive_beside_a_rogue(std::string_view input) {
   return driven_um;
 }
 
-const Target kHub("hub", 60, noise, drive_beside_a_rogue);
+const Target kHub("hub", 150, noise, drive_beside_a_rogue);
 const Target kNodes("nodes", 400, noise, [](std::string_view input) { drive(input, false); });
 const Target kCrowd("crowd", 60, noise, [](std::string_view input) { drive(input, true); });
 

@@ -49,6 +49,25 @@ TEST_F(GateTest, GivesTheCaptureTimeFromItsOwnTable) {
   EXPECT_EQ(std::get<Instant>(gate_.admit(now_ + 300ms, kLink, steps_.plan(12))), captured);
 }
 
+TEST_F(GateTest, AdmitsOnlyThePlansOfWhoeverHasTheRobot) {
+  const Driver ana{"ana", 7};
+  EXPECT_EQ(verdict_with(&Plan::driver, ana), "other_driver");
+  gate_.set_driver(ana);
+  for (const Driver& other : {Driver{}, Driver{"bob", 7}, Driver{"ana", 8}}) {
+    EXPECT_EQ(verdict_with(&Plan::driver, other), "other_driver");
+  }
+  EXPECT_EQ(verdict_with(&Plan::driver, ana), "admitted");
+  gate_.set_driver({});
+  EXPECT_EQ(verdict(steps_.plan(11)), "admitted");
+}
+
+TEST(Gate, BindsNoPersonByAPin) {
+  Gate gate({}, "picker", kBoot, "nav/2");
+  EXPECT_FALSE(gate.allows(""));
+  gate.set_driver({"ana", 7});
+  EXPECT_TRUE(gate.allows(""));
+}
+
 TEST_F(GateTest, RefusesEachWrongLabelAndStillAdmitsTheTruePlan) {
   EXPECT_EQ(verdict_with(&Plan::robot, std::string_view("other")), "other_robot");
   EXPECT_EQ(verdict_with(&Plan::boot, BootId{78}), "other_boot");

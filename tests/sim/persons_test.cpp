@@ -123,10 +123,10 @@ TEST(Persons, WhoTakeARobotAtOnceLeaveItStandingUntilOneTakesItFromTheOther) {
   const Rescue run(rescue(person("ana", "at_s = 5\ndelay_ms = 20") +
                           person("bob", "at_s = 5\nfor_s = 10\nv = 0.1\ndelay_ms = 20")));
   // Bob takes it in order to hand it back, and Ana, who still wants it, then takes it anew.
-  EXPECT_EQ(run.drivers().back(), "ana:0");
+  EXPECT_THAT(run.drivers(), ElementsAre("", "bob:0", "", "ana:0"));
   EXPECT_EQ(run.mean_m_s(7s, 15s), 0);
   EXPECT_GT(run.first(Event::kHandsBack), run.first(Event::kTakesFromOthers));
-  EXPECT_NEAR(run.mean_m_s(25s, 30s), -0.3, 0.005);
+  EXPECT_NEAR(run.mean_m_s(17s, 30s), -0.3, 0.005);
 }
 
 TEST(Persons, AreBoundByHoldsLimitsAndStopsButNotByRollouts) {
