@@ -113,8 +113,12 @@ simulated_sanitized() {
 
 outside() { checks outside; }
 
+# These need no build, and each keeps one core busy for minutes.
+models() { checks spin; }
+scripts() { checks scripts; }
+
 other_checks() {
-  local elsewhere="$thorough install metrics pages long-runs search sites outside"
+  local elsewhere="$thorough install metrics pages long-runs search sites outside spin scripts"
   # shellcheck disable=SC2046
   checks $(find tools/checks -maxdepth 1 -type f -executable -printf '%f\n' | sort |
     grep -vxE "${elsewhere// /|}")
@@ -183,6 +187,8 @@ whole_test() {
 
   lane idle 4 build_asan
   lane idle 2 build_tsan
+  lane low 1 models
+  lane low 1 scripts
   build_release
   if built build; then
     # Otherwise a robot's log could wait behind all that was just written, and the robot would stand.
@@ -193,7 +199,7 @@ whole_test() {
     lane low 8 long_runs
     lane low 8 outside
     lane idle 4 simulated
-    lane idle 4 simulated_sanitized
+    lane idle 8 simulated_sanitized
     lane idle 3 other_checks
   fi
   end_lanes
