@@ -32,9 +32,27 @@ One site out of reach also made `model` change nothing, even with `--force`. If 
 | after, no robot attached, the command on its own core | 2 | 0 | 1.1 and 1.3 s | 10 and 14 MB | 0 |
 | after, with the command held to about an eighth of a core | 2 | 5 | 10.9 and 11.6 s | 14 MB | 370 and 387 |
 
-In the second row the last robot took the hold after 7 s, and the command used 1.7 s of processor time. The aim of 2 s with robots is not yet shown: that needs cores for the relays.
+In the second row the last robot took the hold after 7 s, and the command used 1.7 s of processor time.
 The last row is why a silent site now reads "NOT known to have arrived". Only a refusal shows that an order has not.
 In virtual time, 60 sites beside a silent one sent 6,060 reports before, and at most 240 now (`tests/relay/many_sites_test.cpp`).
+
+### With 32 cores
+
+505061d9 and b26bc17d ran in turn, three times, on a virtual machine with 32 EPYC cores and no other work. Each site had one real relay and two parked robots, on loopback.
+The robots and 67 shared servers were the shipped logic on real sockets, in three processes. No priority was raised. Relays saved to a tmpfs, except in the last hold of each row of b26bc17d.
+*Held up* is how long the cores waited for their host, summed over the turn, which also ran [the estate](pods.md#the-estate-as-real-processes).
+
+| commit | held up, s | exit | `hold --all --wait`, s | last robot held, s | MB | sites named as missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 505061d9 | 824 | 5 | 10.2 | 4.7 | 576 | 26 |
+| b26bc17d | 781 | 0 | 8.05, 6.89, 6.88, 5.78 | 5.6 to 7.9 | 27 to 30 | 0 |
+| 505061d9 | 813 | 5 | 10.2 | 7.2 | 429 | 45 |
+| b26bc17d | 412 | 0 | 1.78, 3.16, 1.82, 1.77 | 1.6 to 3.0 | 24 | 0 |
+| 505061d9 | 1 | 5 | 10.2 | **0.48** | 643 | 47 |
+| b26bc17d | 1 | 0 | 1.96, 2.09, 2.46, 2.31 | **1.6 to 2.1** | 24 to 25 | 0 |
+
+All 800 robots were held every time, and each lift exited as its hold had. **The aim of 2 s is missed:** four holds of twelve met it, and one of four on the calm host.
+There the last robot also took the hold over a second later than in the old release's one calm run. The cause was not traced. The rounds, now 400 ms apart, are the first suspect.
 
 ## A model while a site is away
 

@@ -2,7 +2,7 @@
 
 Area: pacing. Status: current.
 
-All figures are simulated, at expiry 500 unless stated, on pi0.5's curve (42 ms for one row, 87 for five). *Metres* are for each server-second. *Smooth* is a fresh share of 0.97 and 0.2 jolts a metre.
+Unless stated, figures are simulated, at expiry 500, on pi0.5's curve (42 ms for one row, 87 for five). *Metres* are for each server-second. *Smooth* is a fresh share of 0.97 and 0.2 jolts a metre.
 *Small* is 48 sites of 8 to 39 robots, of which about 550 move. *The tenth* is `bench/region.py --tenth`, and *one site* has 370 robots. Their GPUs are in two zones and a cloud.
 
 ## The problem
@@ -69,6 +69,33 @@ The last fleet drives 1.53 m without pods. The whole region on 600 GPUs has not 
 
 The far and unbatched fleets ran before the last change, which only spares robots of withheld batches. Bold figures miss their aim, which in the second table was to lose under 2%. In the three `batching` fleets one relay has 15 GPUs and a rough ride, so every millisecond of waiting costs speed. Its own queue stands before all 15, and a pod's before 7 or 8.
 A frame waits about 25 ms there, on a stride of 270.
+
+## The estate as real processes
+
+A twentieth of the estate (`bench/estate.py`: 399 robots, 27 GPUs, 40 s after 20) ran on seeds 7730101 to 7730103, which nothing was tuned on. Each cell has the three in order.
+The new build is b26bc17d, with `--pod 10` or without. The old is 505061d9, which has no pods. No run broke a promise.
+
+| simulated | metres | fresh | jolts | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| old | 8.49, 8.49, 8.59 | 0.918, 0.903, 0.909 | 0.39, 0.41, 0.44 | 6.1, 7.1, 6.6 | 11.0, 40, 16.8 |
+| new, without pods | 8.47, 8.57, 8.63 | 0.906, 0.912, 0.912 | 0.40, 0.44, 0.41 | 6.0, 6.7, 6.4 | 11.9, 16.2, 10.6 |
+| new, with pods | 8.56, 8.68, 8.86 | 0.934, 0.937, 0.951 | 0.23, 0.18, 0.22 | 4.6, 4.1, 4.0 | 8.7, 24.6, 15.5 |
+| aim | 8.95 | 0.96 | 0.2 | 2.5 | 8 |
+
+Then `leash run` ran the old build and the new one with pods in turn, on a virtual machine with 32 EPYC cores and no other work. *Held up* is how long its cores waited
+for their host, summed over the turn, which also timed [an order](orders-to-400-sites.md#with-32-cores). The audit excused the missed ticks as the host's.
+
+| real | held up, s | missed ticks | metres | fresh | jolts | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old, first seed | 824 | 75,275 | 0 | 0 | | | 40 |
+| pods, first | 781 | 6,209 | 0.01 | 0.007 | 28 | 5,175 | 40 |
+| old, second | 813 | 39,836 | 0 | 0 | | | 40 |
+| pods, second | 412 | 11,083 | 3.88 | 0.330 | 3.1 | 93 | 34.4 |
+| **old, third** | 1 | 0 | 8.51 | 0.887 | 0.50 | 8.7 | 12.1 |
+| **pods, third** | 1 | 0 | 8.79 | 0.934 | 0.29 | 5.2 | 15.7 |
+
+Only the last pair had a calm host, so only it compares the builds. There real processes drove within 1% of the simulator, with 0.02 less of fresh share, and about 30% more stops.
+Pods gain in the ride, and not in the longest wait. No run met all of the aims.
 
 ## Each rule's gain by itself
 
