@@ -185,7 +185,7 @@ whole_test() {
     echo "To repeat this run's draws: LEASH_TEST_SEED=$LEASH_TEST_SEED ./dev test all"
   fi
 
-  lane idle 4 build_asan
+  lane low 6 build_asan # With its tests, this is the longest chain.
   lane idle 2 build_tsan
   lane low 1 models
   lane low 1 scripts
