@@ -24,6 +24,17 @@ On a calm host, with every core busy at idle priority, none of its trials was vo
 The longest chain is the ASan build and then its simulations, which run nine times slower than in the release build. They are the largest piece of work that is left, at over 100 core-minutes.
 The slowest few start first, at a higher priority.
 
+## The result
+
+Each row is one run from a fresh clone and an empty compiler cache, on a calm host, with the packages installed and little to lint. Both passed.
+
+| | the ASan build ends, s | all ends, s | core-minutes |
+| --- | --- | --- | --- |
+| the ASan build at idle priority, with Spin due | 500 | 973 | 446 |
+| that build ahead of the other idle work, with Spin left out | 374 | 897 | 430 |
+
+The cores were busy for nine tenths of the second run, so a better order can gain little more. A slower host, or a change to a `.proto`, takes it over 15 minutes.
+
 ## What failed
 
 | idea | result |
