@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -47,10 +47,12 @@ def varied(name: str, **changes: Any) -> str:
     return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
 
 
-def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: int = 7200) -> Any:
+def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: int = 7200,
+            read_records: Callable[[Path], Any] | None = None) -> Any:
     """The report of `command`, such as [LEASH, "run"], on a scenario with that text.
 
-    The nodes' `warnings` are added to it.
+    The nodes' `warnings` are added to it, and as `records` what `read_records` makes of the run's
+    folder.
 
     A run that breaks a promise or fails may never do so again, so its folder is kept and named on
     standard error. A failure, such as a node's crash or a run that outlasts `limit_s`, also ends
@@ -72,6 +74,8 @@ def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: in
     report = json.loads(report_file.read_text())
     report["warnings"] = [line for file in folder.glob("out/records/warnings.txt")
                           for line in file.read_text().splitlines()]
+    if read_records:
+        report["records"] = read_records(folder / "out")
     if report["broken_promises"]:
         print(*report["findings"][:3], f"{name} broke a promise. Its records are kept in {folder}",
               sep="\n", file=sys.stderr)
