@@ -66,3 +66,18 @@ trial, as `--check` makes, would have doubled the 60 calls that a sampling model
 One rightful jump of a plan used up the only repeat for 400 calls, and a lag that began then drove robots on each other's plans for about 1,000 ticks. Suspect plans now have a reserve of 32
 repeats, which refills by one in 400 calls, and the same run gave no wrong tick. Giving it to sampling models too took their share of useful calls under 98.5%, so they still have the gap.
 The new test also showed that the trial after an accusation chose its second frame by the wrong answer. It could then get two frames with one answer, and clear a model that lagged.
+
+## One budget, priced by the evidence
+
+Sampling models had no reserve, since their jumps were thought to be constant. That was the wrong line to draw: a jump is already measured against the model's noise, and only a model that picks among
+far-apart plans jumps all the time. Such a model shows itself by repeats that differ. So all models now have the reserve, and a repeat that differs empties it.
+
+A fleet's rightful jumps may well come more often than once in 400 calls, so the reserve would always be empty. But they come singly, and a lag makes at least two within eight calls. Half of the reserve is kept for such a second jump.
+
+| rightful jumps before the lag | exact model, before; now | sampling model, before; now |
+| --- | --- | --- |
+| 1 or 10 | caught; caught | missed; caught |
+| 100, singly | missed; caught at the second jump | missed; caught at the second jump |
+| 45, of four robots at once, as real processes | | missed: 995 wrong ticks in 20 s |
+
+Sound models keep the same share of useful calls, by the same test. The last row is still open. Closing it would take a repeat of every such jump, whose cost has no bound.

@@ -1,6 +1,7 @@
 #include "server/lag_watch.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -11,10 +12,10 @@ namespace {
 
 constexpr CallId kLagTrialCall{~std::uint64_t{0} - 1};
 constexpr int kCallsPerRepeat = 400;
-constexpr int kMostCredit = 2 * kCallsPerRepeat;
-// Sound plans often jump together, and that must not use up the repeat that would show a lag. A
-// random model's plans jump all the time, so it has no such reserve.
-constexpr int kMostSuspectsCredit = 32 * kCallsPerRepeat;
+constexpr int kMostCredit = 32 * kCallsPerRepeat;
+// Sound plans jump too, but seldom together. A lag makes a second jump within so many calls, and
+// half of the credit is kept for that.
+constexpr std::size_t kCallsBetweenJumps = 8;
 // Made-up tasks may mean nothing to a model, so the first real change of task is repeated too. If
 // the made-up frames showed nothing, so many changes are.
 constexpr int kNewTaskRepeats = 3;
@@ -125,8 +126,8 @@ void LagWatch::end_trial(Instant now) {
   due_.reset();
   doubt_ = 0;
   most_doubt_ = is_random || was_accused ? kMostDoubtOfRandom : 0;
-  credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit - kCallsPerRepeat;
-  suspects_credit_ = kMostSuspectsCredit;
+  credit_ = was_accused ? -kCreditPerTrialCall * trial.calls() : kMostCredit;
+  calls_since_repeat_ = 0;
   new_tasks_to_repeat_ = trial.verdict() == LagTrial::Verdict::kExact ? 1 : kNewTaskRepeats;
   calls_until_new_task_ = 0;
   join(now);
@@ -169,14 +170,16 @@ void LagWatch::take_trial_answer(Instant now, const RowOutput& output) {
 
 void LagWatch::end_call(Instant now, CallId id, Call call, ModelOutputs outputs) {
   credit_ = std::min(credit_ + 1, kMostCredit);
-  suspects_credit_ = std::min(suspects_credit_ + 1, kMostSuspectsCredit);
+  calls_since_repeat_ = std::min(calls_since_repeat_ + 1, kCallsPerRepeat);
   for (std::size_t place = 0; place < std::min(call.rows.size(), outputs.size()); ++place) {
     Seen& row = call.rows[place];
     row.answer = plan_in(outputs[place]);
     if (row.answer.plan.empty() || row.robot.first.empty()) continue;
     if (row.frame && has_joined_ && !call.is_cancelled) {
-      const bool is_suspect = doubt_ > 0 || looks_like_anothers(row);
-      if (held_.empty() ? is_worth_a_repeat(row, is_suspect) : is_suspect) {
+      row.has_jumped = looks_like_anothers(row);
+      const bool is_suspect = doubt_ > 0 || row.has_jumped;
+      if (held_.empty() ? is_worth_a_repeat(row) : is_suspect) {
+        calls_since_repeat_ = 0;
         Held held{id, row, call.budget, outputs.front()};
         if (is_suspect || 2 * (now - call.started) < call.budget) return hold(now, std::move(held));
         due_ = std::move(held);
@@ -199,7 +202,7 @@ void LagWatch::note(Seen row) {
 }
 
 // It takes the price from the credit.
-bool LagWatch::is_worth_a_repeat(const Seen& row, bool is_suspect) {
+bool LagWatch::is_worth_a_repeat(const Seen& row) {
   calls_until_new_task_ = std::max(0, calls_until_new_task_ - 1);
   if (new_tasks_to_repeat_ > 0 && calls_until_new_task_ == 0 && !seen_.empty() &&
       seen_.front().task != row.task) {
@@ -207,14 +210,14 @@ bool LagWatch::is_worth_a_repeat(const Seen& row, bool is_suspect) {
     calls_until_new_task_ = kCallsBetweenNewTasks;
     return true;
   }
-  if (is_suspect && doubt_ == 0 && most_doubt_ == 0 && suspects_credit_ >= kCallsPerRepeat) {
-    suspects_credit_ -= kCallsPerRepeat;
+  const bool follows_jump =
+      std::ranges::any_of(seen_ | std::views::take(kCallsBetweenJumps), &Seen::has_jumped);
+  const int spare = credit_ - (follows_jump ? 0 : kMostCredit / 2);
+  if (doubt_ > 0 || (row.has_jumped && spare >= kCallsPerRepeat)) {
+    credit_ -= kCallsPerRepeat;
     return true;
   }
-  const bool is_due =
-      doubt_ > 0 || credit_ == kMostCredit || (credit_ >= kCallsPerRepeat && is_suspect);
-  if (is_due) credit_ -= kCallsPerRepeat;
-  return is_due;
+  return calls_since_repeat_ == kCallsPerRepeat && credit_ >= kCallsPerRepeat;
 }
 
 // Its plan has jumped, though its task is the same, to one that another robot has just had.
@@ -247,6 +250,8 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
     // are all held by now, so nothing comes before one more repeat.
     if (!differs && held_.size() > 1 && !std::exchange(repeats_again_, true)) return repeat(now);
     doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
+    // The jumps of a model that picks among far-apart plans would use any credit up.
+    if (differs) credit_ = std::min(credit_, 0);
     if (doubt_ > most_doubt_ && has_joined_) accuse(now, first.row, second);
   }
   repeats_again_ = false;

@@ -46,6 +46,7 @@ class LagWatch final : public Model, private ModelListener {
     std::uint64_t task = 0;
     Frame frame;  // Null if it was in a batch.
     Answer answer;
+    bool has_jumped = false;  // To another robot's plan.
   };
   struct Call {
     std::vector<Seen> rows;  // None, unless it is a real call.
@@ -76,7 +77,7 @@ class LagWatch final : public Model, private ModelListener {
   void end_call(Instant now, CallId id, Call call, ModelOutputs outputs);
   void hold(Instant now, Held held);
   void note(Seen row);
-  bool is_worth_a_repeat(const Seen& row, bool is_suspect);
+  bool is_worth_a_repeat(const Seen& row);
   [[nodiscard]] bool looks_like_anothers(const Seen& row) const;
   void repeat(Instant now);
   void end_repeat(Instant now, const RowOutput& again);
@@ -96,9 +97,9 @@ class LagWatch final : public Model, private ModelListener {
   std::string load_;         // That passed the last trial. Empty: the model names none.
 
   Likeness likeness_;
-  std::deque<Seen> seen_;    // The newest first.
-  int credit_ = 0;           // For repeats, in calls.
-  int suspects_credit_ = 0;  // Likewise, but only for plans that look like another robot's.
+  std::deque<Seen> seen_;  // The newest first.
+  int credit_ = 0;         // For repeats, in calls.
+  int calls_since_repeat_ = 0;
   int new_tasks_to_repeat_ = 0;
   int calls_until_new_task_ = 0;
   std::vector<Held> held_;   // The frame of the first is with the model.

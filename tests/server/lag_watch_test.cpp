@@ -136,6 +136,7 @@ class Fleet final : private ModelListener {
   int slots = 1;
   Duration budget = 450ms;  // Zero: no call leaves time for a second.
   std::string load = "first";
+  std::vector<float> turn_rates;  // Of each robot, if they are not to follow from its number.
 
   std::vector<std::string> warnings;
   bool is_ready = false;
@@ -175,8 +176,10 @@ class Fleet final : private ModelListener {
     }
     const int robot = first_robot + static_cast<int>(++turn_ % robots);
     const std::string name = std::to_string(robot);
-    const wire::Observation frame = frame_of(
-        robot == 0 ? "wait" : "go", static_cast<float>(robot) + 1e-3F * static_cast<float>(turn_));
+    const float state = turn_rates.empty()
+                            ? static_cast<float>(robot) + 1e-3F * static_cast<float>(turn_)
+                            : std::asin(turn_rates.at(robot) / 0.3F);
+    const wire::Observation frame = frame_of(robot == 0 ? "wait" : "go", state);
     const ModelRow row{.robot = name, .observation = frame};
     running_[CallId{turn_}] = robot;
     watch_.start({}, {.id = CallId{turn_}, .rows = {&row, 1}, .budget = budget});
@@ -289,6 +292,30 @@ TEST(LagWatch, CatchesANoisyModelThatBeginsToLag) {
     fleet.work_for(1000);
     EXPECT_FALSE(fleet.is_ready) << seed;
     EXPECT_EQ(fleet.crossed, 0) << seed;
+  }
+}
+
+// Robot 1 follows robot 2 and robot 3 by turns, so its plan rightly jumps to theirs.
+TEST(LagWatch, CatchesALagAfterAnyNumberOfRightfulJumps) {
+  for (const float noise : {0.0F, 0.002F}) {
+    for (const int jumps : {1, 10, 100}) {
+      Fleet fleet(jumps);
+      fleet.robots = 4;
+      fleet.turn_rates = {0, 0.25, 0.25, -0.25};
+      fleet.quirk = with_noise(lag(0), noise);
+      fleet.open();
+      fleet.work_for(200);
+      for (int jump = 0; jump < jumps; ++jump) {
+        fleet.turn_rates[1] *= -1;
+        fleet.work_for(30);
+      }
+      ASSERT_GT(fleet.answered, 100 + 25 * jumps);
+      fleet.quirk = with_noise(lag(1), noise);
+      fleet.work_for(30);
+      EXPECT_FALSE(fleet.is_ready) << noise << ' ' << jumps;
+      // Once lone jumps have used up their share, it takes a second one.
+      EXPECT_LE(fleet.crossed, jumps > 10 ? 1 : 0) << noise << ' ' << jumps;
+    }
   }
 }
 

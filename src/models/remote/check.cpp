@@ -85,7 +85,7 @@ Result<std::string> check_time(const Config& config, Caller& caller, Duration sl
       *time / 1ms, slowest / 1ms, server::kLongestBudget / 1ms);
 }
 
-// As a server does before it joins, and again with two instructions.
+// With one instruction, and then with two. A server makes only one of these trials.
 Result<std::string> check_lag(const Config& config, Caller& caller, int width) {
   using Verdict = server::LagTrial::Verdict;
   std::array frames{sample_observation(config, 2), sample_observation(config, 5)};

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Robots' plans rightly jump to each other's, which uses up a sampling model's repeat. Then
-one GPU begins to give each call the answer of the call before. The control has no jumps."""
+"""Robots' plans rightly jump to each other's, all at once and many times, which uses up the
+repeats. Then one GPU begins to give each call the answer of the call before. The control has no
+jumps."""
 import random
 import time
 
@@ -27,10 +28,10 @@ site.server([gpu(True), gpu(False)], SMALL + NUMBERED)
 robots = [site.robot() for _ in range(4)]
 for robot in robots:
     robot.drives()
-for turn in 1, 2, 3, 0, 0:
+for turn in [1, 2, 3, 0] * 15 + [0, 0]:
     for robot in robots * (not CONTROL):
         robot.do(f"number = {(robot.number - 1 + turn) % 4 + 1}")
-    time.sleep(1.5)
+    time.sleep(0.7)
 lagging, began = True, now()
 time.sleep(20)
 wrong = [tick[0] - began for robot in robots for tick in robot.ticks(began)
