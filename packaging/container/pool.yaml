@@ -51,17 +51,36 @@ spec:
           image: models.example/navigation:1
           resources:
             limits: {nvidia.com/gpu: 1}
-          # This paces a rollout, and depends on nothing outside the pod.
-          # Only a command can reach a model that listens on loopback.
-          readinessProbe:
-            exec: {command: [bash, -c, "exec 3<>/dev/tcp/127.0.0.1/$PORT"]}
+          # The server says whether this model answers. That depends on nothing outside the pod.
+          # A rollout waits for the first answer, and a model has 30 minutes to give it.
+          startupProbe: &starts
+            httpGet: &model-0 {path: /models/0, port: 7301}
+            periodSeconds: 2
+            failureThreshold: 900
+          # After a minute with no answer, the model is restarted. Allow for your longest reload.
+          livenessProbe: &lives
+            httpGet: *model-0
+            periodSeconds: 5
+            failureThreshold: 12
           # The model must outlive the calls that the server finishes as it drains.
           lifecycle:
             preStop:
               exec: {command: [sleep, "4"]}
-        - {<<: *model, name: model-1, env: [{name: PORT, value: "8001"}]}
-        - {<<: *model, name: model-2, env: [{name: PORT, value: "8002"}]}
-        - {<<: *model, name: model-3, env: [{name: PORT, value: "8003"}]}
+        - <<: *model
+          name: model-1
+          env: [{name: PORT, value: "8001"}]
+          startupProbe: {<<: *starts, httpGet: &model-1 {path: /models/1, port: 7301}}
+          livenessProbe: {<<: *lives, httpGet: *model-1}
+        - <<: *model
+          name: model-2
+          env: [{name: PORT, value: "8002"}]
+          startupProbe: {<<: *starts, httpGet: &model-2 {path: /models/2, port: 7301}}
+          livenessProbe: {<<: *lives, httpGet: *model-2}
+        - <<: *model
+          name: model-3
+          env: [{name: PORT, value: "8003"}]
+          startupProbe: {<<: *starts, httpGet: &model-3 {path: /models/3, port: 7301}}
+          livenessProbe: {<<: *lives, httpGet: *model-3}
         - name: leash
           image: images.example/leash:1
           args: [server, /run/leash/config/server.toml]

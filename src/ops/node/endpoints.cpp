@@ -68,6 +68,18 @@ std::string_view unreadiness_of(const RelayState& relay, const relay::View& view
              : "It has no servers.\n";
 }
 
+// Only the server's own calls take a model out, so no relay or robot can change this answer.
+HttpReply model_reply(const server::View& view, std::string_view path) {
+  const std::size_t models = std::max<std::size_t>(view.gpus.size(), 1);
+  for (std::size_t place = 0; place < models; ++place) {
+    if (path != fmt::format("/models/{}", place)) continue;
+    const bool answers =
+        view.gpus.empty() ? view.serving : view.gpus[place].state != server::GpuView::State::kCold;
+    return answers ? HttpReply{200, "ok\n"} : HttpReply{503, "This model is not warm and well.\n"};
+  }
+  return {404, fmt::format("Ask for /models/0 to /models/{}.\n", models - 1)};
+}
+
 class RelayEndpoints {
  public:
   explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
@@ -166,6 +178,7 @@ HttpHandler endpoints_of(host::ServerHost& server) {
     snapshots->refresh();
     if (!snapshots->newest) return stuck();
     const host::ServerHost::Snapshot& snapshot = *snapshots->newest;
+    if (path.starts_with("/models")) return model_reply(snapshot.view, path);
     std::string_view unready;
     if (snapshot.view.relays == 0) unready = "It hears no relay.\n";
     if (snapshot.view.benched) unready = "Relays find its answers late or wrong.\n";

@@ -1,6 +1,6 @@
-// What relays and servers answer over HTTP: /healthz, /readyz and /metrics, and for a relay also
-// /state, /keys and /timeline. A node's loop only hands over copies, a few a second at most,
-// however many clients ask. All else happens on threads of lower priority.
+// What relays and servers answer over HTTP: /healthz, /readyz and /metrics, for a server also
+// /models/N, and for a relay /state, /keys and /timeline. A node's loop only hands over copies, a
+// few a second at most, however many clients ask. All else happens on threads of lower priority.
 #pragma once
 
 #include "host/relay/relay_host.h"

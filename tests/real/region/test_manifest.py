@@ -2,7 +2,6 @@
 import os
 import signal
 import socket
-import subprocess
 import sys
 from functools import partial
 from pathlib import Path
@@ -45,14 +44,13 @@ def test_a_pod_lives_with_no_model_or_relay_and_takes_a_renewed_secret(make_site
     assert wait_for(lambda: get(http, probe["path"])[0] == 200, 30), site.said("pod")
     assert get(http, "/readyz")[0] != 200
 
-    # Only a command runs inside the pod, and so reaches a model on loopback.
     for model in models:
-        env = os.environ | {one["name"]: one["value"] for one in model["env"]}
-        probe_model = partial(subprocess.run, model["readinessProbe"]["exec"]["command"], env=env,
-                              capture_output=True)
-        assert probe_model().returncode != 0
-        site.spawn(model["name"], LEASH, "fake-model", "openpi", "--port", env["PORT"])
-        assert wait_for(lambda: probe_model().returncode == 0, 30)
+        probe = model["startupProbe"]["httpGet"]
+        assert model["livenessProbe"]["httpGet"] == probe
+        ask = partial(get, f"127.0.0.1:{probe['port']}", probe["path"])
+        assert ask()[0] == 503
+        site.spawn(model["name"], LEASH, "fake-model", "openpi", "--port", model["env"][0]["value"])
+        assert wait_for(lambda: ask()[0] == 200, 30)
     assert wait_for(lambda: site.said("pod").count("the model is ready") == len(models), 30)
     mount_secret("..2", site.addresses[0])
     assert wait_for(lambda: get(http, "/readyz")[0] == 200, 30), site.said("pod")
