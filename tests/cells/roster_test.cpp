@@ -58,6 +58,39 @@ struct Dials final : Network {
   LinkId doubted{};
 };
 
+// The hubs that are the first choice of some robot of the site, where eight steer.
+std::set<std::string> hubs_of(const std::string& site, bool is_large) {
+  Directory directory;
+  for (int i = 0; i < 8; ++i) {
+    RelayAddress& hub = *directory.add_relays();
+    hub.set_name("hub-" + std::to_string(i));
+    hub.set_address(hub.name());
+  }
+  std::set<std::string> hubs;
+  for (int robot = 0; robot < 100; ++robot) {
+    Dials network;
+    Roster roster(site + "/" + std::to_string(robot), {"hub-0"}, 2, network);
+    roster.maintain(Instant(100s));
+    roster.on_link_up(Instant(100s), LinkId{1}, {.name = "hub-0", .site = kEstate});
+    roster.on_directory(directory);
+    if (is_large) roster.leave_site_behind();
+    const auto rank = [&](const RelayAddress& hub) { return roster.rank(hub.name()); };
+    hubs.insert(std::ranges::max(directory.relays(), {}, rank).name());
+  }
+  return hubs;
+}
+
+TEST(Roster, TheRobotsOfASiteShareOneHubUnlessItIsLarge) {
+  std::set<std::string> used;
+  for (int site = 0; site < 60; ++site) {
+    const std::set<std::string> hubs = hubs_of("c" + std::to_string(site), false);
+    EXPECT_EQ(hubs.size(), 1);
+    used.insert(*hubs.begin());
+  }
+  EXPECT_EQ(used.size(), 8);
+  EXPECT_EQ(hubs_of("c1", true).size(), 8);
+}
+
 TEST(Roster, LooksBeyondARelayThatHasNotTakenTheNewKey) {
   Dials network;
   Roster roster("node", {"a", "b"}, 1, network);

@@ -90,8 +90,10 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   echo.set_beat_ms(watch_.beat_for(robot) / 1ms);
   echo.set_alarm(alarm);
   parts_.scheduler.describe(robot, echo);
+  const bool with_site = parts_.fleet.keeps_with_site(robot);
+  echo.set_large_site(!with_site && !robot.site.empty());
   // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
-  if (parts_.overload.turns_away(robot.name))
+  if (parts_.overload.turns_away(with_site ? robot.site : robot.name))
     echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
   // A robot compares only relays that differ in this. All whose calls reach no server are alike.
   constexpr std::uint32_t kNoneReached = 2;

@@ -116,6 +116,7 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   from.servers = echo.servers();
   from.too_late = echo.cause() == wire::TOO_LATE;
   from.throttle = wire::throttle_in(echo);
+  if (echo.large_site()) roster_.leave_site_behind();
   roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT,
                   from.throttle + from.slack / 2);
   for (RelayLink& relay : links_) compare(now, relay);
