@@ -8,6 +8,9 @@
  * disks wiped or restored, so long as one disk is left that has had the confirmed word for as long
  * as an echo lasts.
  *
+ * Saves are told one by one, and each is then checked again in the same boot, also one by one.
+ * vouching.pml has sites of two to five relays.
+ *
  * An echo that a relay counts may end at any step. The relay that gave it knows when it is over.
  * The members are fixed: tests/relay/quorum_test.cpp has those that join and are retired. But relays
  * 0 and 1 may be restored from before relay 2 joined, and learn its name at any later step. A relay
@@ -17,6 +20,7 @@
  *   WITNESS         a robot does drive under a confirmed limit, after a disk was lost
  *   NO_MAJORITY     one relay's disk confirms an order
  *   NO_SETTLING     an order is confirmed while a relay that lacks it still counts an echo
+ *   NO_RECHECK      a relay's save counts, though that relay may have restarted since it told of it
  *   NO_MERGE        a book that arrives takes the place of the node's own
  *   NO_SEAL         a relay believes whatever book a robot gives it
  *   NO_CATCH_UP     a relay with an empty book steers as soon as it starts
@@ -39,6 +43,8 @@
 bool sure[RELAYS], was_sure[RELAYS], forgot[RELAYS];
 bool short_roll[RELAYS];  /* Its certainty does not rest on relay 2. */
 byte book[RELAYS], disk[RELAYS], echoes[RELAYS];
+byte told;     /* The relays whose saves of the last word may yet pass the check. */
+byte checked;  /* How many have passed it. Once one has, a save that is told comes too late. */
 
 /* No node can see these. */
 byte spoken;     /* By the operator. */
@@ -94,6 +100,10 @@ inline end_echo(r, p) {
 
 inline restart(r) {
   book[r] = disk[r]; sure[r] = false; was_sure[r] = false; echoes[r] = 0;
+#ifndef NO_RECHECK
+  told = told & ~(1 << r);
+  checked = (told == 0 -> 0 : checked);
+#endif
   short_roll[r] = r != 2
 }
 
@@ -132,6 +142,9 @@ inline plan(r, is_hold, robot) {
   :: d_step { disk[r] > confirmed || (disk[r] > EMPTY && (KEEPS(a) || KEEPS(b))) -> \
               lose_disk(r) }                                                        \
   :: d_step { disk[r] = book[r] }                                                   \
+  :: d_step { confirmed < spoken && !ENOUGH_TOLD && SAVED(r) ->                     \
+              told = told | (1 << r) }                                              \
+  :: d_step { (told & (1 << r)) && ENOUGH_TOLD -> recheck(r) }                      \
   :: d_step { book[r] < spoken -> take(book[r], book[r] + 1) }                      \
   :: d_step { book[r] > EMPTY -> take(book[r], book[r] - 1) }                       \
   :: d_step { count_echo(r, a) }                                                    \
@@ -156,12 +169,24 @@ inline lose_disk(r) {
 #else
 #define DISKS 2
 #endif
+#define ENOUGH_TOLD ((told & 1) + ((told >> 1) & 1) + (told >> 2) + checked >= DISKS)
+
+inline recheck(r) {
+  told = told & ~(1 << r);
+  checked++;
+#ifdef NO_RECHECK
+  /* As the promise asks, some disk still has the word. */
+  confirmed = (checked == DISKS && (SAVED(0) || SAVED(1) || SAVED(2)) -> spoken : confirmed);
+#else
+  confirmed = (checked == DISKS -> spoken : confirmed);
+#endif
+  checked = checked % DISKS
+}
 
 init {
 end:
   do
-  :: d_step { spoken < LIFTED -> spoken++ }
-  :: d_step { confirmed < spoken && SAVED(0) + SAVED(1) + SAVED(2) >= DISKS -> confirmed = spoken }
+  :: d_step { spoken < LIFTED -> spoken++; told = 0; checked = 0 }
   EACH_STEP_OF(0, 1, 2)
   EACH_STEP_OF(1, 2, 0)
   EACH_STEP_OF(2, 0, 1)
