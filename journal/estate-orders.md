@@ -47,8 +47,7 @@ new orders. If 54 hubs each took a different full book at once, the union would 
 | Saving a hold aside at a hub that is not sure | That hub steers no customer, and the command reaches the other voters. It refuses, which is simpler |
 | Changing the list one hub at a time | Four of seven and three of six need not meet. It needs a joint quorum, so today all hubs stop for it |
 
-The two rules that Spin breaks were found by reasoning about six voters, and are not in a site's `Certainty`. Whether a site of four or more relays can meet either
-has not been checked: spec/orders.pml has three, and takes all saves at one moment.
+The two rules that Spin breaks were found by reasoning about six voters. Sites had both flaws, and now share the hubs' code for both: see [quorum](quorum.md).
 
 ## The model
 

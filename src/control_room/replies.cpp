@@ -149,10 +149,13 @@ void check_durable(const Complaints& complaints) {
   const std::vector<std::string> saved = site.relays_that_are(Holder::SAVED);
   if (site.refused) return complaints.add(Reply::Outcome::kFailed, "the relays refused it");
   if (!site.durable()) {
+    const std::string cause = saved.empty()       ? "no relay has saved it"
+                              : saved.size() == 1 ? "only " + saved.front() + " has saved it"
+                                                  : "too few that have saved it hear each other";
     complaints.add(Reply::Outcome::kFailed,
-                   fmt::format("it is NOT durable, since {} saved it. It takes effect where it has "
-                               "reached, and spreads as relays return",
-                               saved.empty() ? "no relay has" : "only " + saved.front() + " has"));
+                   fmt::format("it is NOT durable, since {}. It takes effect where it has reached, "
+                               "and spreads as relays return",
+                               cause));
   }
   complaints.name(site.relays_that_are(Holder::UNSAVED), "these relays have not saved it");
   complaints.name(site.relays_that_are(Holder::UNHEARD),

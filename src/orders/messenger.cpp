@@ -48,9 +48,8 @@ std::vector<std::string> Findings::relays_that_are(Holder::State state) const {
   return names;
 }
 
-bool Findings::durable() const {
-  return relays_that_are(Holder::SAVED).size() >= (relays.size() == 1 ? 1 : 2);
-}
+// Two relays' words do not add up, since the first may have been wiped before the second spoke.
+bool Findings::durable() const { return most_confirmed >= (relays.size() == 1 ? 1 : 2); }
 
 // A relay that nobody hears may be dead, or cut off with robots and servers of its own.
 std::vector<std::string> Findings::relays_not_counted() const {
@@ -281,8 +280,12 @@ Findings Messenger::findings_at(const std::string& name) const {
       if (!trouble.empty()) found.troubles.push_back(fmt::format("{}: {}", line.name, trouble));
     }
     for (const Findings::Holder& holder : report.holders()) {
-      found.relays[holder.name()] = std::max(found.relays[holder.name()], holder.state());
+      Findings::Holder::State& known = found.relays[holder.name()];
+      known = holder.on_disk() ? Findings::Holder::SAVED : std::max(known, holder.state());
     }
+    found.most_confirmed = std::max<std::size_t>(
+        found.most_confirmed,
+        std::ranges::count(report.holders(), Findings::Holder::SAVED, &Findings::Holder::state));
     for (const Findings::Robot& robot : report.robots()) {
       Findings::Robot& known = found.robots.try_emplace(robot.name(), robot).first->second;
       if (outranks(robot, known)) known = robot;

@@ -55,12 +55,13 @@ struct Findings {
   std::vector<std::string> versions;
   std::map<std::string, Robot> robots;
   std::vector<std::string> elsewhere;  // Robots that the order chooses, and does not bind now.
+  std::size_t most_confirmed = 0;      // Of the saves, by any one relay.
   bool caught_up = false;              // Some relay that answered has.
   bool refused = false;                // By every relay that answered.
   bool may_have_changed = false;  // Some relay was sent the order or lift, and has not refused it.
 
   [[nodiscard]] std::vector<std::string> relays_that_are(Holder::State state) const;
-  // The order or lift is on two relays' disks, or on that of the only relay.
+  // Some relay has confirmed that the order or lift is on enough disks.
   [[nodiscard]] bool durable() const;
   // Those that may steer robots which are not in `robots`.
   [[nodiscard]] std::vector<std::string> relays_not_counted() const;

@@ -152,6 +152,103 @@ TEST_F(Quorum, ConfirmsNothingFromTwoDisksOfFour) {
   EXPECT_TRUE(steers("a") && steers("c"));
 }
 
+// Relays are wiped, and links come and go, while one hold is under way.
+class ShiftingQuorum : public Quorum {
+ protected:
+  ShiftingQuorum() { cut_.shape.loss = 1; }
+
+  // All other links between relays are cut.
+  void link_only(const std::vector<Names>& groups, const Names& desks_reach) {
+    for (const std::string& one : listed_) {
+      for (const std::string& other : listed_) {
+        const bool meet = std::ranges::any_of(groups, [&](const Names& group) {
+          return std::ranges::count(group, one) + std::ranges::count(group, other) == 2;
+        });
+        hosts_[one].port->send_over(meet ? whole_ : cut_, other);
+      }
+      desk_.send_over(std::ranges::count(desks_reach, one) > 0 ? whole_ : cut_, one);
+    }
+  }
+  void wipe(const std::string& name) {
+    hosts_[name].disk.Clear();
+    restart(name);
+  }
+  bool is_confirmed() {
+    EXPECT_TRUE(board_.run_until([&] { return messenger_.done(); }));
+    return messenger_.findings().at(0).durable();
+  }
+  void expect_a_hold_and_its_lift_once_all_meet(const std::string& relay) {
+    link_only({listed_}, listed_);
+    ASSERT_TRUE(board_.run_until([&] { return steers(relay) && !view(relay).in_force.empty(); }));
+    EXPECT_TRUE(run({.give = messenger_.errand().give}).durable());
+    EXPECT_TRUE(lift_the_last().durable());
+    EXPECT_TRUE(drives_at(relay));
+  }
+
+  rig::ShapedLink whole_{board_};
+};
+
+TEST_F(ShiftingQuorum, CountsNoSaveOfARelayThatIsWipedBeforeAnotherSaves) {
+  open_site({"a", "b", "c"});
+  link_only({{"a", "b"}, {"b", "c"}}, {});
+  board_.run_for(4s);
+  link_only({{"a", "b"}}, {"a", "b"});
+  messenger_.begin(board_.now(), {.give = hold()});
+  board_.run_for(200ms);
+  ASSERT_THAT(messenger_.findings().at(0).relays_that_are(Holder::SAVED), ElementsAre("a"));
+  link_only({{"a", "c"}}, {"b"});
+  wipe("a");
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_TRUE(steers("c") && view("c").in_force.empty());
+  expect_a_hold_and_its_lift_once_all_meet("c");
+}
+
+TEST_F(ShiftingQuorum, DoesNotAddUpTheWordsOfTwoRelaysThatAreApart) {
+  open_site({"a", "b"});
+  link_only({}, {"a"});
+  messenger_.begin(board_.now(), {.give = hold()});
+  board_.run_for(200ms);
+  link_only({{"a", "b"}}, {});
+  wipe("a");
+  ASSERT_TRUE(board_.run_until([&] { return steers("a"); }));
+  link_only({}, {"b"});
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_THAT(messenger_.findings().at(0).relays_that_are(Holder::SAVED), ElementsAre("a", "b"));
+  EXPECT_TRUE(steers("a") && view("a").in_force.empty());
+  expect_a_hold_and_its_lift_once_all_meet("a");
+}
+
+// The parameter is when e restarts, which decides how soon it dials c again.
+class QuorumOfFive : public ShiftingQuorum, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Ms, QuorumOfFive, testing::Range(0, 1400, 200));
+
+// The last echo of d dates from before the hold. With c, e then hears three of five.
+TEST_P(QuorumOfFive, TakesNoLoneVoucher) {
+  open_site({"a", "b", "c", "d", "e"});
+  link_only({{"a", "b", "c"}, {"d", "e"}}, {"a", "b"});
+  kill({"e"});
+  board_.after(GetParam() * 1ms, [&] { restart("e"); });
+  messenger_.begin(board_.now(), {.give = hold()});
+  board_.run_for(1500ms);
+  ASSERT_TRUE(steers("d"));
+  link_only({{"a", "b", "c"}}, {"a", "b"});
+  ASSERT_TRUE(is_confirmed());
+  link_only({{"a", "b"}, {"c", "e"}}, {});
+  wipe("c");
+  EXPECT_FALSE(board_.run_until([&] { return steers("e"); }));
+  expect_a_hold_and_its_lift_once_all_meet("e");
+}
+
+TEST_F(Quorum, CostsNothingAsTwoOfFiveDieAndTheRestRestartInTurn) {
+  open_site({"a", "b", "c", "d", "e"});
+  kill({"d", "e"});
+  for (const char* name : {"a", "b", "c"}) {
+    restart(name);
+    EXPECT_TRUE(drives_at(name));
+  }
+  EXPECT_TRUE(confirms());
+}
+
 TEST_F(Quorum, CostsNothingAsOneOfTwoDiesAndAnotherJoins) {
   open_site({"a", "b"});
   kill({"b"});

@@ -1,4 +1,4 @@
-// Whether a relay knows of every confirmed order. spec/orders.pml is the model of it.
+// Whether a relay knows of every confirmed order. spec/orders.pml and vouching.pml model it.
 //
 // A relay promises the others to steer only while it hears so many members. They confirm an order
 // only once fewer than that lack the order. So a relay that keeps its promise misses none.
@@ -22,16 +22,18 @@ inline constexpr Duration kEchoIsOver = kEchoLasts + 20ms;
 
 inline constexpr std::uint32_t kWholeRoll = UINT32_MAX;
 
-// Of a site's members. Each count includes this relay.
+// Of a site's members, or an estate's voters. The first three counts include this relay, if it is
+// one.
 struct Hearing {
   std::uint32_t members = 1;
   std::uint32_t heard = 1;     // Their echoes last, and this relay has their books and key lists.
   std::uint32_t known = 1;     // Of those, the ones whose members it has too.
-  std::uint32_t unbroken = 1;  // Of those, the ones that have been sure since they started.
-  bool vouched = false;        // One of those others is sure.
-  bool misses_one = false;     // Some node knows of a relay that is none of these.
-  std::uint32_t roll = 1;      // All that it has heard in this boot, or else a voucher's roll.
-  bool are_listed = false;     // A server lists no relay but these.
+  std::uint32_t unbroken = 0;  // Of those, the others that have been sure since they started.
+  bool vouched = false;        // One of those is sure.
+  bool is_member = true;
+  bool misses_one = false;  // Some node knows of a relay that is none of these.
+  std::uint32_t roll = 1;   // All that it has heard in this boot, or else a voucher's roll.
+  bool are_listed = false;  // A server lists no relay but these.
 };
 
 class Certainty {
@@ -45,8 +47,11 @@ class Certainty {
     const std::uint32_t promised = site_gives_orders ? must_hear_ : 1;
     const bool hears_enough = hearing.heard >= std::min(half, promised);
     predates_orders_ &= hears_enough;
+    // Of any half that has lost nothing since an order was confirmed, one has that order. A voucher
+    // either has it too, or shows that this relay was running by then.
+    const bool counts_itself = hearing.is_member && (was_sure_ || hearing.vouched);
     sure_ = (sure_ && hears_enough) || hearing.known == hearing.members ||
-            (hearing.vouched && hearing.heard >= half) || (was_sure_ && hearing.unbroken >= half);
+            hearing.unbroken + (counts_itself ? 1 : 0) >= half;
     was_sure_ |= sure_;
     roll_ = std::max(roll_, hearing.roll);
     if (hearing.are_listed && roll_ >= hearing.members) roll_ = kWholeRoll;

@@ -1,54 +1,60 @@
 #include "relay/orders/confirmation.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace leash::relay {
-namespace {
 
 using Holder = wire::OrderReport::Holder;
 
-std::string obstacle_among(const std::map<std::string, Vote>& members) {
-  std::vector<std::string> unready;
-  std::vector<std::string> lacking;
-  std::size_t most_lacking = (members.size() - 1) / 2;
-  bool any_two_will_do = members.size() <= 3;
-  bool all_have_promised = true;
-  for (const auto& [name, vote] : members) {
-    if (vote.must_hear == 0 && vote.state != Holder::UNHEARD) unready.push_back(name);
-    all_have_promised &= vote.must_hear > 0;
-    any_two_will_do &= vote.must_hear >= members.size() - 1;
-    if (vote.state == Holder::SAVED) continue;
-    lacking.push_back(name);
-    most_lacking = std::min<std::size_t>(most_lacking, std::max(vote.must_hear, 1U) - 1);
+void Confirmation::refuse(std::string why) {
+  obstacle = std::move(why);
+  for (Holder& holder : holders) {
+    holder.clear_on_disk();
+    holder.set_state(std::min(holder.state(), Holder::UNSAVED));
   }
-  if (!unready.empty()) {
-    return fmt::format(
-        "it confirms nothing, since [{}] would steer through an order after losing a disk. Copy "
-        "there a keyring that lists an operator, and list the other relays in `relays` there, each "
-        "by its own address",
-        fmt::join(unready, ", "));
-  }
-  if (all_have_promised && (any_two_will_do || lacking.size() <= most_lacking)) return {};
-  return fmt::format(
-      "it counts no copy as saved until more of [{}] have one. Start them, or name them in "
-      "`retired` if they are gone for good",
-      fmt::join(lacking, ", "));
 }
 
-}  // namespace
-
-Confirmation confirm(const std::map<std::string, Vote>& members) {
-  Confirmation confirmation{.obstacle = obstacle_among(members)};
-  const Holder::State best = confirmation.obstacle.empty() ? Holder::SAVED : Holder::UNSAVED;
-  for (const auto& [name, vote] : members) {
-    Holder& holder = confirmation.holders.emplace_back();
-    holder.set_name(name);
-    holder.set_state(std::min(vote.state, best));
-    holder.set_address(vote.address);
+bool are_enough(const Votes& members, const std::function<bool(const Votes::value_type&)>& counts) {
+  std::size_t lacking = 0;
+  std::size_t too_many = (members.size() + 1) / 2;
+  for (const auto& member : members) {
+    if (member.second.must_hear == 0) return false;
+    if (counts(member)) continue;
+    ++lacking;
+    too_many = std::min<std::size_t>(too_many, member.second.must_hear);
   }
-  return confirmation;
+  return lacking < too_many;
+}
+
+bool Confirmer::review(Instant now, const Votes& members) {
+  if (!is_busy()) return false;
+  if (sought_ == confirmed_) sought_ = wanted_;
+  bool is_news = false;
+  for (const auto& [name, vote] : members) {
+    const auto told = told_.find(name);
+    if (told != told_.end() && (told->second.boot != vote.boot || vote.saved < sought_))
+      told_.erase(told);
+    if (vote.saved >= sought_) is_news |= told_.try_emplace(name, Told{vote.boot, now}).second;
+  }
+  const auto stood_when = [&](const Told& last) {
+    return are_enough(members, [&](const auto& member) {
+      const auto told = told_.find(member.first);
+      return told != told_.end() && told->second.at <= last.at && last.at <= member.second.echoed;
+    });
+  };
+  if (std::ranges::none_of(std::views::values(told_), stood_when))
+    return is_news &&
+           are_enough(members, [&](const auto& one) { return told_.contains(one.first); });
+  confirmed_ = sought_;
+  told_.clear();
+  return review(now, members);
+}
+
+void Confirmer::describe(BookVersion saved, BookVersion version, Holder& holder) const {
+  holder.set_on_disk(saved >= version);
+  holder.set_state(std::min(saved, confirmed_) >= version ? Holder::SAVED : Holder::UNSAVED);
 }
 
 }  // namespace leash::relay

@@ -1,5 +1,7 @@
 #include "relay/orders/replica.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -238,7 +240,7 @@ void Replica::on_saved(std::uint64_t digest, const Result<>& saved) {
   unsaved_since_ = digest == book_.digest() ? kNever : reviewed_;
   disk_trouble_ = saved ? "" : saved.error().message;
   settle(reviewed_);
-  if (!book_.empty()) tell_peers();
+  if (!book_.empty()) greet_peers();
 }
 
 // A member that lacks the book may still steer on an echo from here, even one of the last boot.
@@ -258,13 +260,9 @@ bool Replica::settle(Instant now) {
   return !waits;
 }
 
-void Replica::tell_peers() {
-  wire::Envelope message;
-  mesh_.set_order_mark(*message.mutable_order_news()->mutable_mark() = mark());
-  for (const Peer& peer : std::views::values(peers_)) {
-    wire::Channel* channel = mesh_.channel(peer.link);
-    if (channel != nullptr) channel->send(message);
-  }
+void Replica::greet_peers() {
+  mesh_.set_order_mark(mark());
+  for (const Peer& peer : std::views::values(peers_)) mesh_.greet(reviewed_, peer.link);
 }
 
 Replica::Peer* Replica::on_peer(Instant now, LinkId link, const wire::OrderMark& mark) {
@@ -287,8 +285,12 @@ void Replica::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
   if (!is_sure()) members_.set_seeds(mesh_.seeds());
   // Only an echo has a date. A greeting may have lain in the socket while this relay slept.
   const Instant sent = wire::to_instant(hello.sent_us());
-  if (hello.is_echo() && sent > peer->newest.sent && sent <= now)
-    peer->newest = {sent, link, peer->mark};
+  if (std::exchange(peer->boot, hello.boot()) != hello.boot()) peer->echoed = Instant::min();
+  peer->saved = peer->mark.saved();
+  if (hello.is_echo() && sent <= now) {
+    peer->echoed = std::max(peer->echoed, sent);
+    if (sent > peer->newest.sent) peer->newest = {sent, link, peer->mark};
+  }
   review(now);
   serve_peer(now, *peer);
 }
@@ -446,7 +448,9 @@ void Replica::review(Instant now) {
   if (members_changed || is_sure() != was_sure) publish();
   if (members_changed) save();
   if (is_sure() && may_save_ && !aside_.empty()) take_aside(now);
-  settle(now) ? tell_peers() : mesh_.set_order_mark(mark());
+  const bool has_settled = settle(now);
+  const bool wants_echoes = confirmer_.is_busy() && confirmer_.review(now, count_votes(now));
+  has_settled || wants_echoes ? greet_peers() : mesh_.set_order_mark(mark());
 }
 
 void Replica::maintain(Instant now) {
@@ -475,24 +479,59 @@ std::vector<std::string> Replica::awaited(Instant now) const {
   return {names.begin(), names.end()};
 }
 
-Confirmation Replica::confirmation(Instant now, BookVersion version) const {
-  const auto state_of = [&](std::uint64_t saved) {
-    return version_of(saved) >= version ? Holder::SAVED : Holder::UNSAVED;
-  };
-  std::map<std::string, Vote> votes{{name_, {state_of(settled_), promised_}}};
+Votes Replica::count_votes(Instant now) const {
+  Votes all{{name_, {promised_, 0, version_of(settled_).value_or(0), now}}};
   for (const auto& [name, must_hear] : members_.others()) {
-    Vote& vote = votes[name];
+    if (const auto found = peers_.find(name); found != peers_.end()) {
+      const Peer& peer = found->second;
+      const BookVersion saved = peer.is_here(now) ? version_of(peer.saved).value_or(0) : 0;
+      all[name] = {must_hear, peer.boot, saved, peer.echoed};
+    } else {
+      all[name] = {promised_ == kUnbound ? kUnbound : must_hear};
+    }
+  }
+  return all;
+}
+
+Confirmation Replica::confirmation(Instant now, BookVersion version) {
+  if (version <= this->version()) confirmer_.want(version);
+  review(now);
+  const Votes votes = count_votes(now);
+  Confirmation confirmation;
+  std::vector<std::string> unready;
+  std::vector<std::string> lacking;
+  bool any_two_will_do = votes.size() <= 3;
+  for (const auto& [name, vote] : votes) {
+    Holder& holder = confirmation.holders.emplace_back();
+    holder.set_name(name);
+    for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
+      if (relay.name() == name) holder.set_address(relay.address());
+    }
     const auto peer = peers_.find(name);
-    vote.must_hear = promised_ == kUnbound && peer == peers_.end() ? kUnbound : must_hear;
-    if (peer == peers_.end() || !peer->second.is_here(now)) continue;
-    const wire::OrderMark& theirs = peer->second.mark;
-    vote.state =
-        theirs.sure() && !theirs.has_was_sure() ? Holder::TOO_OLD : state_of(theirs.saved());
+    const bool is_here = peer != peers_.end() && peer->second.is_here(now);
+    if (is_here && peer->second.mark.sure() && !peer->second.mark.has_was_sure()) {
+      holder.set_state(Holder::TOO_OLD);
+    } else if (is_here || name == name_) {
+      confirmer_.describe(vote.saved, version, holder);
+      if (vote.must_hear == 0) unready.push_back(name);
+    }
+    if (!holder.on_disk()) lacking.push_back(name);
+    any_two_will_do &= vote.must_hear >= std::max<std::size_t>(votes.size() - 1, 1);
   }
-  for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
-    if (votes.contains(relay.name())) votes[relay.name()].address = relay.address();
+  const auto has_it = [&](const auto& one) { return std::ranges::count(lacking, one.first) == 0; };
+  if (!unready.empty()) {
+    confirmation.refuse(fmt::format(
+        "it confirms nothing, since [{}] would steer through an order after losing a disk. Copy "
+        "there a keyring that lists an operator, and list the other relays in `relays` there, each "
+        "by its own address",
+        fmt::join(unready, ", ")));
+  } else if (!any_two_will_do && !are_enough(votes, has_it)) {
+    confirmation.refuse(fmt::format(
+        "it counts no copy as saved until more of [{}] have one. Start them, or name them in "
+        "`retired` if they are gone for good",
+        fmt::join(lacking, ", ")));
   }
-  return confirm(votes);
+  return confirmation;
 }
 
 }  // namespace leash::relay

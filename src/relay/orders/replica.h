@@ -74,8 +74,9 @@ class Replica : public Gazette {
   [[nodiscard]] std::string disk_trouble() const;
   // The members whose orders it lacks, or may lack.
   [[nodiscard]] std::vector<std::string> awaited(Instant now) const;
-  // Each member, and whether it has saved all that `version` had.
-  [[nodiscard]] Confirmation confirmation(Instant now, BookVersion version) const;
+  // Each member, and whether it has saved all that `version` had. The answer may need a round trip,
+  // which this call begins.
+  Confirmation confirmation(Instant now, BookVersion version);
 
  private:
   struct Echo {
@@ -88,6 +89,9 @@ class Replica : public Gazette {
     LinkId link{};
     Instant heard;
     wire::OrderMark mark;
+    std::uint64_t boot = 0;  // These three are from greetings alone, which name their boot.
+    std::uint64_t saved = 0;
+    Instant echoed = Instant::min();
     Echo newest;
     Echo counted;  // The last whose book and withdrawn keys this relay has.
     std::uint64_t members_taken = 0;
@@ -107,7 +111,8 @@ class Replica : public Gazette {
   void publish_members();
   void save();
   bool settle(Instant now);
-  void tell_peers();
+  void greet_peers();
+  [[nodiscard]] Votes count_votes(Instant now) const;
   void serve_peer(Instant now, Peer& peer);
   Hearing count_echoes(Instant now);
   [[nodiscard]] bool misses_a_relay() const;
@@ -147,6 +152,7 @@ class Replica : public Gazette {
   bool has_file_ = false;
   std::uint64_t saved_ = 0;
   std::uint64_t settled_ = 0;  // It is saved, and no echo of an earlier book from here still lasts.
+  Confirmer confirmer_;
   std::string disk_trouble_;
   Instant unsaved_since_ = kNever;
 

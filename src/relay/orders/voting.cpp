@@ -15,7 +15,6 @@ namespace {
 using Holder = wire::OrderReport::Holder;
 
 constexpr Duration kTallyPeriod = 200ms;
-constexpr Duration kRecheckLasts = 1s;
 // By then a silent hub has stopped steering, and its robots' leases are over.
 constexpr Duration kSilentHubIsNamedFor = 10s;
 constexpr std::size_t kBooksInATally = 64 << 10;
@@ -84,21 +83,19 @@ void Voting::take_books(Peer& peer, const wire::Tally& tally) {
 void Voting::weigh_echoes(Instant now) {
   std::set<std::string_view> heard;
   std::set<std::string_view> unbroken;
-  const auto count = [&](const std::string& voter, bool was_sure) {
-    heard.insert(voter);
-    if (was_sure) unbroken.insert(voter);
-  };
-  if (is_voter()) count(hubs_.address(), certainty_.was_sure());
+  if (is_voter()) heard.insert(hubs_.address());
   for (const Peer& peer : std::views::values(peers_)) {
-    if (peer.echoed > now - kEchoLasts && votes(peer)) count(peer.last.address(), peer.was_sure);
+    if (peer.echoed <= now - kEchoLasts || !votes(peer)) continue;
+    heard.insert(peer.last.address());
+    if (peer.was_sure) unbroken.insert(peer.last.address());
   }
+  unbroken.erase(hubs_.address());
   const auto hears = static_cast<std::uint32_t>(heard.size());
-  // One voter's word is too little: an order may be confirmed after it, and another voter wiped.
   certainty_.review({.members = static_cast<std::uint32_t>(voters_.size()),
                      .heard = hears,
                      .known = hears,
-                     .unbroken = 0,
-                     .vouched = 2 * unbroken.size() >= voters_.size()},
+                     .unbroken = static_cast<std::uint32_t>(unbroken.size()),
+                     .is_member = is_voter()},
                     true);
 }
 
@@ -112,10 +109,10 @@ void Voting::review(Instant now) {
   if (has_changed) recent_.emplace_back(now, books_.version());
   save(now);
   settle(now);
-  recheck(now);
+  if (confirmer_.is_busy() && confirmer_.review(now, count_votes(now))) next_round_ = now;
   const bool is_time = now >= next_round_;
   if (is_time) next_round_ = now + kTallyPeriod;
-  tell_hubs(now, is_time || has_changed, is_time && (recheck_ || !certainty_.sure()));
+  tell_hubs(now, is_time || has_changed, is_time && (confirmer_.is_busy() || !certainty_.sure()));
 }
 
 // One write at a time, since each holds every site's book.
@@ -156,39 +153,16 @@ void Voting::settle(Instant now) {
   }
 }
 
-BookVersion Voting::of_majority(BookVersion own, const auto& of_peer) const {
-  std::map<std::string_view, BookVersion> reached;
-  if (is_voter()) reached[hubs_.address()] = own;
-  for (const Peer& peer : std::views::values(peers_)) {
-    if (!votes(peer)) continue;
-    BookVersion& version = reached[peer.last.address()];
-    version = std::max<BookVersion>(version, of_peer(peer));
+Votes Voting::count_votes(Instant now) const {
+  const auto half = static_cast<std::uint32_t>((voters_.size() + 1) / 2);
+  Votes all;
+  for (const std::string& address : std::views::keys(voters_)) all[address] = {half};
+  if (is_voter()) all[hubs_.address()] = {half, boot_, settled_, now};
+  for (const auto& [boot, peer] : peers_) {
+    if (votes(peer) && peer.echoed > all.at(peer.last.address()).echoed)
+      all.at(peer.last.address()) = {half, boot, peer.last.saved(), peer.echoed};
   }
-  std::vector<BookVersion> versions(voters_.size());
-  std::ranges::copy(std::views::values(reached), versions.begin());
-  std::ranges::sort(versions, std::greater());
-  return versions[voters_.size() / 2];
-}
-
-// A voter may be wiped just after it has told of a save. So saves count only from voters that echo
-// again, in the same boot, once all of those saves are known. Then all stood at one moment.
-void Voting::recheck(Instant now) {
-  if (!recheck_ || now > recheck_->began + kRecheckLasts) {
-    recheck_.reset();
-    const auto has_saved = [&](const Peer& peer) {
-      return now < peer.heard + kEchoLasts ? peer.last.saved() : 0;
-    };
-    if (wanted_ <= confirmed_ || of_majority(settled_, has_saved) <= confirmed_) return;
-    recheck_ = {now, settled_};
-    for (Peer& peer : std::views::values(peers_)) peer.pledged = peer.last.saved();
-    next_round_ = now;
-  }
-  const BookVersion stood = of_majority(recheck_->pledged, [&](const Peer& peer) {
-    return peer.echoed >= recheck_->began ? peer.pledged : 0;
-  });
-  if (stood <= confirmed_) return;
-  confirmed_ = stood;
-  recheck_.reset();
+  return all;
 }
 
 void Voting::tell_hubs(Instant now, bool all, bool asks) {
@@ -245,32 +219,29 @@ std::vector<std::string> Voting::awaited(Instant now) const {
 }
 
 Confirmation Voting::confirmation(Instant now, BookVersion version, bool every_hub) {
-  if (version <= books_.version()) wanted_ = std::max(wanted_, version);
+  if (version <= books_.version()) confirmer_.want(version);
   review(now);
   std::map<std::string, Holder> holders;
-  const auto add = [&](const std::string& name, const std::string& address, Holder::State state) {
+  const auto add = [&](const std::string& name, const std::string& address) -> Holder& {
     Holder& holder = holders[name];
     holder.set_name(name);
     holder.set_address(address);
-    holder.set_state(std::max(holder.state(), state));
+    return holder;
   };
-  // A command takes any two that have saved for proof, so none is shown until there are enough.
-  const auto state_of = [&](BookVersion saved) {
-    return std::min(saved, confirmed_) >= version ? Holder::SAVED : Holder::UNSAVED;
-  };
-  for (const auto& [address, name] : voters_) add(name, address, Holder::UNHEARD);
-  add(name_, hubs_.address(), state_of(settled_));
+  for (const auto& [address, name] : voters_) add(name, address);
+  confirmer_.describe(settled_, version, add(name_, hubs_.address()));
   for (const Peer& peer : std::views::values(peers_)) {
     if (!every_hub && !votes(peer)) continue;
-    const bool is_here = agrees(peer) && now < peer.heard + kEchoLasts;
-    add(peer.name, peer.last.address(), is_here ? state_of(peer.last.saved()) : Holder::UNHEARD);
+    Holder& holder = add(peer.name, peer.last.address());
+    if (agrees(peer) && now < peer.heard + kEchoLasts && !holder.on_disk())
+      confirmer_.describe(peer.last.saved(), version, holder);
   }
   Confirmation confirmation;
   for (Holder& holder : std::views::values(holders))
     confirmation.holders.push_back(std::move(holder));
   if (const auto silent = awaited(now); 2 * silent.size() >= voters_.size()) {
-    confirmation.obstacle =
-        fmt::format("it confirms nothing until it hears more of [{}]", fmt::join(silent, ", "));
+    confirmation.refuse(
+        fmt::format("it confirms nothing until it hears more of [{}]", fmt::join(silent, ", ")));
   }
   return confirmation;
 }

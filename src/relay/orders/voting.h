@@ -11,7 +11,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -58,27 +57,20 @@ class Voting {
     std::map<BookVersion, BookVersion> unsaved;  // By the version here that has them.
     Instant echoed = Instant::min();  // This hub has all that it knew then, by this hub's clock.
     bool was_sure = false;            // In that echo.
-    BookVersion pledged = 0;          // What it had saved as the recheck began.
     bool is_due = false;              // A Tally.
-  };
-  struct Recheck {
-    Instant began;
-    BookVersion pledged = 0;  // By this hub.
   };
 
   void take_books(Peer& peer, const wire::Tally& tally);
   void weigh_echoes(Instant now);
   void save(Instant now);
   void settle(Instant now);
-  void recheck(Instant now);
+  [[nodiscard]] Votes count_votes(Instant now) const;
   void tell_hubs(Instant now, bool all, bool asks);
   void tell(Instant now, const std::string& hub, Peer* peer, bool asks);
   [[nodiscard]] bool agrees(const Peer& peer) const { return peer.last.voters() == digest_; }
   [[nodiscard]] bool votes(const Peer& peer) const {
     return agrees(peer) && voters_.contains(peer.last.address());
   }
-  // The latest version that more than half of the voters have reached.
-  [[nodiscard]] BookVersion of_majority(BookVersion own, const auto& of_peer) const;
 
   const std::string name_;
   // By address, with the name that was last heard there, or else that address.
@@ -105,10 +97,7 @@ class Voting {
   BookVersion saved_ = 0;
   BookVersion settled_ = 0;  // As Tally::saved.
   std::string disk_trouble_;
-
-  BookVersion wanted_ = 0;
-  std::optional<Recheck> recheck_;
-  BookVersion confirmed_ = 0;
+  Confirmer confirmer_;
 };
 
 }  // namespace leash::relay

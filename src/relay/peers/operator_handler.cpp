@@ -95,7 +95,7 @@ void OperatorHandler::answer_for_site(Instant now, Caller& caller,
   if (!applied) report.set_refusal(applied.error().message);
   parts_.marshal.follow(now);
 
-  const Replica& replica = parts_.replica;
+  Replica& replica = parts_.replica;
   add_orders(request, replica.book_with_aside(), replica.history(), report);
   const Confirmation confirmation =
       replica.confirmation(now, applied && replica.is_sure() ? caller.version : UINT64_MAX);
