@@ -39,8 +39,11 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   // From a new port it could reach its peers and seem well, while no robot can reach it.
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
   warn_of_cut_buffer(*socket);
-  host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn,
-                        config.orders_file, config.estate);
+  ops::Accounts accounts;
+  relay::Options options = config.options;
+  options.account_of = std::bind_front(&ops::Accounts::of, &accounts);
+  host::RelayHost relay(loop, *socket, config.keyring, options, host::warn, config.orders_file,
+                        config.estate);
   const auto reload_keyring =
       host::keyring_reloader(loop, config.keyring_file, config.keyring,
                              [&](io::Keyring keyring) { relay.set_keyring(std::move(keyring)); });
@@ -49,7 +52,7 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
                              [&](io::Keyring estate) { relay.set_estate(std::move(estate)); });
   if (config.estate.is_estate()) relay.keep_withdrawals_beside(config.estate_file, host::warn);
   const ops::Port http = TRY(open_http(config.options.http));
-  const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
+  const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay, &accounts));
   host::Signals signals(
       loop, [&] { relay.drain(); },
       [&] {

@@ -17,6 +17,7 @@ struct Flags {
   std::string listen = "127.0.0.1:7380";
   ops::StatusForm form;
   control_room::Operator carrier;
+  std::filesystem::path customers_key;
 };
 
 // Returns what there is to say of it.
@@ -53,7 +54,12 @@ Result<Exit> watch(const Flags& flags) {
 }
 
 Result<Exit> status(const Flags& flags) {
-  const ops::Status status = TRY(ops::fleet_status(flags.relays, flags.form));
+  const control_room::Operator customer{flags.customers_key, flags.relays.addresses};
+  const ops::Status status =
+      TRY(flags.customers_key.empty() ? ops::fleet_status(flags.relays, flags.form)
+                                      : customer.accounts().and_then([&](const auto& told) {
+                                          return ops::customer_status(told, flags.form);
+                                        }));
   fmt::print("{}", status.text);
   if (status.verdict == ops::Level::kFault) return Exit::kFleetFault;
   return status.verdict >= ops::Level::kUnknown ? Exit::kFleetWarning : Exit::kWell;
@@ -88,6 +94,9 @@ void add_watch(CLI::App& app) {
       "Say whether a cluster is well; exit with 4 for a warning or if unknown, 5 for a fault",
       "leash status 10.0.0.7:7300", [flags] { return status(*flags); });
   add_relays(once, flags->relays);
+  once.add_option("--key", flags->customers_key,
+                  "A customer's operator key. It shows that site alone, and RELAY is then a hub's "
+                  "public address");
   once.add_flag("--json", flags->form.json, "Print JSON");
   once.add_flag("--all", flags->form.all, "List every robot in trouble; in JSON, every node too");
 }

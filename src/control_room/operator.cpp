@@ -354,4 +354,24 @@ Result<Reply> Operator::list(bool history, const Manner& manner) const {
   return reply_to_list(TRY(Call::open(*this, manner))->run({.history = history}));
 }
 
+Result<Accounts> Operator::accounts() const {
+  const std::string site = TRY(access_of(*this)).key.claim.identity.site;
+  if (site.empty() || site == wire::kEstate)
+    return fail("{} is no customer's key; leave --key out, and give an `http` address",
+                key_file.string());
+  const Round round = TRY(Call::open(*this, {.timeout_s = 5}))->run({.account = true});
+  const Findings& found = round.sites.front();
+  if (found.accounts.empty()) {
+    return fail("no hub that has caught up answered{}{}", round.warnings.empty() ? "" : ": ",
+                round.warnings.empty() ? "" : round.warnings.front());
+  }
+  Accounts all{.site = site,
+               .orders = {found.checked.orders().begin(), found.checked.orders().end()}};
+  std::ranges::copy(std::views::values(found.accounts), std::back_inserter(all.given));
+  for (const std::string& hub : std::views::keys(found.relays)) {
+    if (!found.accounts.contains(hub)) all.silent_hubs.push_back(hub);
+  }
+  return all;
+}
+
 }  // namespace leash::control_room

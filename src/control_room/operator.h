@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "wire/orders.pb.h"
 
 namespace leash::control_room {
 
@@ -36,6 +37,14 @@ struct Reply {
   std::vector<std::string> problems;  // Sentences. One that is well may have some too.
 };
 
+// What the hubs tell a customer of its own site.
+struct Accounts {
+  std::string site;
+  std::vector<std::string> given;  // Each is an ops::RelayState.
+  std::vector<std::string> silent_hubs;
+  std::vector<wire::Order> orders;
+};
+
 // Each call blocks. An Error means bad input, and that nothing was changed.
 struct Operator {
   std::filesystem::path key_file;
@@ -62,6 +71,8 @@ struct Operator {
   // It also lifts the hold of a new site that has all of the region's orders.
   [[nodiscard]] Result<std::vector<Reply>> repeat_restraints(const Manner& manner) const;
   [[nodiscard]] Result<Reply> list(bool history, const Manner& manner) const;
+  // It is also an Error if no hub gives one.
+  [[nodiscard]] Result<Accounts> accounts() const;
 };
 
 }  // namespace leash::control_room

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "guard/refusal.h"
 #include "log/hindrance.h"
+#include "ops/fleet/customers.h"
 #include "ops/fleet/orders.h"
 #include "ops/fleet/versions.h"
 
@@ -72,6 +73,7 @@ Json relays_json(const Overview& fleet) {
     if (relay->draining()) state = "draining";
     if (isolated) state = "isolated";
     list.push_back({{"name", as_text(relay->name())},
+                    {"zone", text_or_null(relay->zone())},
                     {"state", cut_off ? "cut_off" : state},
                     {"duty", word_for(kDuties, relay->duty())},
                     {"robots", robots},
@@ -229,9 +231,10 @@ Json json_of(const SiteSums& site) {
       {"round_trip_s", or_null(site.fleet->line.round_trip_s)}};
 }
 
-std::string_view site_of(const Overview& fleet) {
+std::string_view watched_site(const Overview& fleet) {
+  if (!fleet.states.customer().empty()) return fleet.states.customer();
   if (!fleet.site.empty() || fleet.relays.empty()) return fleet.site;
-  return fleet.states.relays(0).site().name();
+  return site_of(fleet.states.relays(0));
 }
 
 }  // namespace
@@ -259,7 +262,8 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   }
   status["robots_in_trouble"] = {{"count", fleet.troubles.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
-  status["site"] = text_or_null(site_of(fleet));
+  status["site"] = text_or_null(watched_site(fleet));
+  status["customers"] = customers_json(fleet, kMostNamed);
   status["orders"] = orders_json(fleet);
   status["robots_paused"] = paused_json(fleet, kMostNamed);
   status["robots_with_notes"] = notes_json(fleet, kMostNamed);
@@ -284,6 +288,26 @@ Json region_json(const Region& region) {
   std::vector<const States*> sites;
   for (const SiteSums& site : region.sites()) sites.push_back(&site.fleet->states);
   add_versions(sites, json);
+  return json;
+}
+
+Json customers_json(const Overview& fleet, std::size_t most) {
+  std::vector<Customer> customers = customers_of(fleet);
+  Json json = {{"count", customers.size()}};
+  std::erase_if(customers, [](const Customer& one) { return one.troubles.empty(); });
+  json["in_trouble"] = {{"count", customers.size()}, {"first", Json::array()}};
+  customers.resize(std::min(customers.size(), most));
+  for (const Customer& one : customers) {
+    const Trouble& worst = *one.troubles.front();
+    json["in_trouble"]["first"].push_back(
+        {{"name", as_text(one.site)},
+         {"robots", one.robots},
+         {"robots_in_trouble", one.troubles.size()},
+         {"robots_out_of_work", one.out_of_work},
+         {"trouble",
+          fmt::format("{} of {} out of work. {}: {}", one.out_of_work, counted(one.robots, "robot"),
+                      as_text(worst.robot->name()), worst.words)}});
+  }
   return json;
 }
 

@@ -14,7 +14,8 @@ using Json = nlohmann::ordered_json;
 Json status_json(const Overview& fleet, const std::vector<Finding>& findings);
 Json region_json(const Region& region);
 inline constexpr std::size_t kAll = std::numeric_limits<std::size_t>::max();
-// Worst first.
+// Both worst first.
+Json customers_json(const Overview& fleet, std::size_t most = kAll);
 Json troubles_json(const Overview& fleet, std::size_t most = kAll);
 // Sign-offs that left tasks unfinished, and then holds, oldest first.
 Json paused_json(const Overview& fleet, std::size_t most = kAll);

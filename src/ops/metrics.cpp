@@ -10,6 +10,7 @@
 
 #include "base/build.h"
 #include "base/time.h"
+#include "ops/fleet/customers.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -17,6 +18,8 @@ namespace {
 
 // A robot has series of its own only while it needs attention, so a large fleet stays cheap.
 constexpr double kDiskWorthNamingS = 7 * 24 * 3600;
+// For each metric of an estate, whose series must not grow with its customers.
+constexpr std::size_t kMostNamedInEstate = 100;
 constexpr std::string_view kDoubledHelp = "1, only while two running robots use this name's key.";
 constexpr std::string_view kLogLeftHelp = "Time until the log fills the disk, if under a week.";
 
@@ -52,13 +55,25 @@ class Exposition {
   }
 
   [[nodiscard]] std::string text() {
+    if (is_of_estate) std::ranges::for_each(families_, keep_worst_robots);
     std::ranges::sort(families_, {}, &prometheus::MetricFamily::name);
     return prometheus::TextSerializer().Serialize(families_);
   }
 
   std::string site;  // If set, it labels all that is added.
+  bool is_of_estate = false;
 
  private:
+  static void keep_worst_robots(prometheus::MetricFamily& family) {
+    if (family.metric.size() <= kMostNamedInEstate ||
+        family.name.find("robot_") == std::string::npos)
+      return;
+    const double worse = family.name.ends_with("left_seconds") ? -1 : 1;
+    std::ranges::stable_sort(family.metric, std::greater(),
+                             [&](const auto& series) { return worse * series.gauge.value; });
+    family.metric.resize(kMostNamedInEstate);
+  }
+
   prometheus::MetricFamily& family(std::string name, std::string_view help,
                                    prometheus::MetricType type) {
     name.insert(0, "leash_");
@@ -134,6 +149,7 @@ void add_network(Exposition& metrics, const io::NetworkStats& network) {
 }
 
 void add_robots(Exposition& metrics, const RelayState& state) {
+  metrics.is_of_estate = is_hub(state);
   std::array<int, kRobotStates.size()> by_state{};
   std::map<std::size_t, int> by_cause{{wire::NO_TURN, 0}};
   std::uint32_t longest_wait_ms = 0;
@@ -280,6 +296,16 @@ void add_named_robots(Exposition& metrics, const Registry& registry) {
 void add_fleet(Exposition& metrics, const Overview& fleet, const std::vector<Finding>& findings) {
   add_verdict(metrics, findings);
   add_named_robots(metrics, fleet.registry);
+  if (std::ranges::any_of(fleet.states.relays(), is_hub)) {
+    metrics.is_of_estate = true;
+    const std::vector<Customer> customers = customers_of(fleet);
+    for (const bool troubled : {false, true}) {
+      const auto fits = [&](const Customer& one) { return one.troubles.empty() != troubled; };
+      metrics.add("fleet_customers", "Customers' sites that have robots.",
+                  std::ranges::count_if(customers, fits),
+                  {{"state", troubled ? "in_trouble" : "well"}});
+    }
+  }
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
     metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
                 {{"state", word_for(kRobotStates, i)}});

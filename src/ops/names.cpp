@@ -56,6 +56,15 @@ std::uint64_t millimetres_in(const wire::Telemetry& telemetry) {
 
 std::string boot_of(const RobotState& robot) { return fmt::format("{:016x}", robot.boot()); }
 
+std::string_view site_of(const RelayState& relay) {
+  return is_hub(relay) ? kHubsSite : relay.site().name();
+}
+
+std::string_view customer_of(const RobotState& robot) {
+  const std::size_t slash = robot.name().find('/');
+  return std::string_view(robot.name()).substr(0, slash == std::string::npos ? 0 : slash);
+}
+
 bool in_reserve(const RelayState& relay) {
   return relay.duty() == static_cast<std::uint32_t>(relay::Duty::kReserve) && !relay.draining();
 }

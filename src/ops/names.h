@@ -14,6 +14,7 @@
 namespace leash::ops {
 
 inline constexpr std::uint32_t kUnheardAfterMs = 2000;
+inline constexpr std::string_view kHubsSite = "(hubs)";
 
 // Those of wire::Motion, and three more.
 inline constexpr auto kRobotStates = std::to_array<std::string_view>(
@@ -79,6 +80,11 @@ bool has_place(const RobotState& robot);
 double speed_of(const RobotState& robot);
 std::uint64_t millimetres_in(const wire::Telemetry& telemetry);
 std::string boot_of(const RobotState& robot);
+inline bool is_hub(const RelayState& relay) { return !relay.zone().empty(); }
+// The site that it is watched as. An estate's hubs are one, whatever their zones.
+std::string_view site_of(const RelayState& relay);
+// Empty unless the robot is at a customer's site.
+std::string_view customer_of(const RobotState& robot);
 // It is idle by design, and may have no servers.
 bool in_reserve(const RelayState& relay);
 // It has servers, and may steer robots.

@@ -140,8 +140,8 @@ bool Poller::take(const std::string& address, const std::string& reply, Poll& ro
   }
   for (const std::string& site : states.sites()) round.sites.emplace(address, site);
   round.from_region |= !states.sites().empty();
-  if (!states.relays().empty() && states.relays(0).has_site()) {
-    round.sites.emplace(address, states.relays(0).site().name());
+  if (!states.relays().empty() && !site_of(states.relays(0)).empty()) {
+    round.sites.emplace(address, site_of(states.relays(0)));
   }
   for (SilentRelay& relay : *states.mutable_silent()) {
     if (relay.age_ms() <= kOldestMs) *round.states.add_silent() = std::move(relay);

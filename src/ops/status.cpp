@@ -170,17 +170,8 @@ std::string pods_text(const Json& pods) {
   return text + '\n';
 }
 
-std::string to_text(const Json& status) {
-  const Json& limited = status["robots_with_notes"]["limited"];
-  std::string text = fmt::format(
-      "{}{}\nRobots    {}{}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
-      "{}\nStops     {}\nRefused   {}\n\n{}\n{}\n",
-      verdict_text(status["findings"]) + orders_text(status["orders"]),
-      pool_text(status["short_pool"]), listed(status["robots"]),
-      limited == 0 ? "" : fmt::format("; {} under a speed limit", limited.dump()),
-      with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
-      with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
-      listed(status["refusals"]), relays_text(status), models_text(status["models"]));
+std::string nodes_text(const Json& status) {
+  std::string text = fmt::format("\n{}\n{}\n", relays_text(status), models_text(status["models"]));
   text +=
       versions_text(status["versions"]) + shadows_text(status["shadows"], status["shadow_servers"]);
   text += pods_text(status["pods"]) + pools_text(status["pools"]) +
@@ -189,7 +180,37 @@ std::string to_text(const Json& status) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],
                 {build["relays"], build["servers"], build["robots"]});
   }
-  return text + robots_text("Robots in trouble", status["robots_in_trouble"], "trouble") +
+  return text + robots_text("Customers in trouble", status["customers"]["in_trouble"], "trouble");
+}
+
+// An estate's customers may have thousands.
+std::string brief_orders_text(const Json& status, bool all) {
+  constexpr std::size_t kMostListed = 20;
+  const Json& orders = status["orders"];
+  if (all || status["site"] != kHubsSite || orders.size() <= kMostListed)
+    return orders_text(orders);
+  Json vendors = Json::array();
+  for (const Json& order : orders) {
+    if (text_of(order["by"]).find('/') == std::string::npos) vendors.push_back(order);
+  }
+  return fmt::format("{}Orders    {} of customers' own; --all lists them\n", orders_text(vendors),
+                     orders.size() - vendors.size());
+}
+
+std::string to_text(const Json& status, bool all) {
+  const Json& limited = status["robots_with_notes"]["limited"];
+  const bool has_nodes = status.contains("relays");
+  return fmt::format(
+             "{}{}\nRobots    {}{}\nDriving   {} in all; a plan for {} of the time wanted; longest "
+             "wait "
+             "{}\nStops     {}\nRefused   {}\n{}",
+             verdict_text(status["findings"]) + brief_orders_text(status, all),
+             has_nodes ? pool_text(status["short_pool"]) : "", listed(status["robots"]),
+             limited == 0 ? "" : fmt::format("; {} under a speed limit", limited.dump()),
+             with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
+             with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
+             listed(status["refusals"]), has_nodes ? nodes_text(status) : "") +
+         robots_text("Robots in trouble", status["robots_in_trouble"], "trouble") +
          robots_text("Robots held, or signed off with tasks", status["robots_paused"], "pause") +
          robots_text("Robots with notes", status["robots_with_notes"], "notes");
 }
@@ -214,6 +235,7 @@ std::string region_text(const Json& region) {
 Json cluster_json(const Monitor& monitor, StatusForm form) {
   Json status = status_json(monitor.fleet(), monitor.findings());
   if (form.all) {
+    status["customers"] = customers_json(monitor.fleet());
     status["robots_in_trouble"]["first"] = troubles_json(monitor.fleet());
     status["robots_paused"] = paused_json(monitor.fleet());
     status["robots_with_notes"] = notes_json(monitor.fleet());
@@ -223,7 +245,32 @@ Json cluster_json(const Monitor& monitor, StatusForm form) {
   return status;
 }
 
+Status status_of(const Monitor& monitor, const Json& status, StatusForm form) {
+  return {monitor.findings().front().level,
+          form.json ? status.dump(2) + '\n' : to_text(status, form.all)};
+}
+
 }  // namespace
+
+Result<Status> customer_status(const control_room::Accounts& accounts, StatusForm form) {
+  States states;
+  states.set_customer(accounts.site);
+  for (const std::string& account : accounts.given) {
+    RelayState& hub = *states.add_relays();
+    if (!hub.ParseFromString(account)) return fail("a hub's answer is damaged");
+    hub.mutable_orders()->Add(accounts.orders.begin(), accounts.orders.end());
+  }
+  for (const std::string& hub : accounts.silent_hubs) states.add_silent()->set_name(hub);
+  Monitor monitor;
+  monitor.update(io::system_clock().now(), 0, {std::move(states)});
+  Json status = cluster_json(monitor, form);
+  for (const char* vendors :
+       {"customers", "short_pool", "relays", "unseen_relays", "models", "pods", "versions",
+        "shadows", "shadow_servers", "pools", "builds", "all_servers"}) {
+    status.erase(vendors);
+  }
+  return status_of(monitor, status, form);
+}
 
 Result<Status> fleet_status(const Relays& relays, StatusForm form) {
   RegionPoller poller(relays);
@@ -247,11 +294,8 @@ Result<Status> fleet_status(const Relays& relays, StatusForm form) {
     if (std::ranges::none_of(region.sites(), needs_more)) break;
     std::this_thread::sleep_for(1s);
   }
-  if (const Monitor* monitor = region.alone()) {
-    const Json status = cluster_json(*monitor, form);
-    return Status{monitor->findings().front().level,
-                  form.json ? status.dump(2) + '\n' : to_text(status)};
-  }
+  if (const Monitor* monitor = region.alone())
+    return status_of(*monitor, cluster_json(*monitor, form), form);
   Json status = region_json(region);
   for (Json& site : status["sites"]) {
     if (form.all) site["status"] = cluster_json(*region.find(site["name"]), form);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "control_room/operator.h"
 #include "ops/fleet/verdict.h"
 #include "ops/poller.h"
 
@@ -21,5 +22,7 @@ struct Status {
 
 // It is an Error if no relay answers.
 Result<Status> fleet_status(const Relays& relays, StatusForm form);
+// From what each hub has told a customer of its own robots.
+Result<Status> customer_status(const control_room::Accounts& accounts, StatusForm form);
 
 }  // namespace leash::ops

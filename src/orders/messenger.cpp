@@ -90,6 +90,7 @@ void Messenger::start_afresh(Instant now) {
     site.settled = false;
     for (Line& line : std::views::values(site.lines)) {
       line.report.reset();
+      line.account.clear();
       line.was_told = line.has_taken = false;
     }
   }
@@ -162,6 +163,7 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
                           wire::OrderReport& report) {
   Site& site = sites_.at(name);
   if (report.has_book()) (line.book = {}).merge(report.book());
+  if (!report.account().empty()) line.account = std::move(*report.mutable_account());
   if (report.has_history()) (line.history = {}).merge(report.history());
   for (const Findings::Holder& holder : report.holders()) {
     if (holder.address().empty() || site.lines.size() >= wire::kMaxRelays ||
@@ -236,6 +238,7 @@ void Messenger::ask(const Site& site, Line& line) {
   request.set_number(++requests_);
   request.set_digest(line.book.digest());
   if (errand_.history) request.set_history(line.history.digest());
+  request.set_account(errand_.account && line.account.empty());
   if (errand_.lift) *request.mutable_lift() = *errand_.lift;
   if (errand_.roll_call && !lacks_id()) {
     *request.mutable_roll_call() = *errand_.roll_call;
@@ -270,6 +273,7 @@ Findings Messenger::findings_at(const std::string& name) const {
     found.may_have_changed |= line.was_told && (line.has_taken || !line.report);
     if (!line.report || !answered.insert(line.name).second) continue;
     const wire::OrderReport& report = *line.report;
+    if (!line.account.empty()) found.accounts[line.name] = line.account;
     found.book.merge(line.book.message());
     if (!report.catching_up()) found.checked.merge(line.book.message());
     found.history.merge(line.history.message());

@@ -27,6 +27,7 @@ struct Errand {
   std::string site;                      // Empty: all. A lift is offered to the others too.
   std::set<std::string> skips;           // Sites.
   bool history = false;
+  bool account = false;  // As in OrderRequest.
   bool wait = false;     // Until every robot that the order is for obeys.
   bool unasked = false;  // As in OrderRequest. Others may follow, so it hardly waits for disks.
   // A reading ends once some site has answered, and no other has for a while.
@@ -54,6 +55,7 @@ struct Findings {
   std::vector<std::string> troubles;  // Refusals and failing disks, as sentences.
   std::vector<std::string> versions;
   std::map<std::string, Robot> robots;
+  std::map<std::string, std::string> accounts;  // By relay, of those that gave one.
   std::vector<std::string> elsewhere;  // Robots that the order chooses, and does not bind now.
   std::size_t most_confirmed = 0;      // Of the saves, by any one relay.
   bool caught_up = false;              // Some relay that answered has.
@@ -105,6 +107,7 @@ class Messenger final : public wire::Node {
     Duration slowness{};  // A round trip takes about so long at most.
     Book book;
     History history;
+    std::string account;
     std::optional<wire::OrderReport> report;  // The latest on this errand.
     bool was_told = false;                    // Of the order or lift.
     bool has_taken = false;

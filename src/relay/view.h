@@ -136,6 +136,8 @@ enum class Duty : std::uint8_t { kSteering, kStandby, kReserve };
 struct View {
   std::string name;
   BootId boot{};
+  // Empty unless it is a hub: the first of its zone's hubs. `relays` then has those of every zone.
+  std::string zone;
   Instant woke = Instant::min();  // From the last pause that was long enough to lose its links.
   Duty duty = Duty::kSteering;
   int cells = 0;      // The relays that steer, as far as this one knows.

@@ -130,16 +130,24 @@ ShortPool short_pool_of(const Overview& fleet) {
 Overview::Overview(const States& round, const Registry& all, std::string watched_as,
                    const SharedServers& shared)
     : states(round), registry(all), site(std::move(watched_as)), unseen(unseen_relays(round)) {
-  if (unseen.empty()) served = versions_in(states);
+  if (unseen.empty() && states.customer().empty()) served = versions_in(states);
 
   std::map<std::string_view, std::size_t> steered;
-  double settled = 0;  // Robots that hold their links. Two with one key take each other's.
+  std::map<std::string_view, std::string_view> zones;
+  for (const RelayState& relay : states.relays()) zones[relay.name()] = relay.zone();
+  // By zone, those that hold the links of their choice. Two with one key take each other's, and a
+  // customer's robots choose together.
+  std::map<std::string_view, std::set<std::string_view>> settled;
   int lacking_over_rest = 0;
   for (const auto& [name, robot] : registry.robots()) {
     if (wants_to_move(robot.state)) lacking_over_rest += robot.state.air_lacking() > 0 ? 1 : -1;
     ++robots_by_state[state_of(robot.state)];
     if (is_heard(robot.state)) ++steered[robot.relay];
-    if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
+    if (is_heard(robot.state) && !robot.state.doubled()) {
+      const std::string_view zone = zones[robot.relay];
+      const std::string_view customer = zone.empty() ? "" : customer_of(robot.state);
+      settled[zone].insert(customer.empty() ? name : customer);
+    }
     if (should_work(robot.state)) ++robots_with_tasks;
     for (bool worst = true; Trouble & trouble : troubles_of(robot.state, served)) {
       (std::exchange(worst, false) ? troubles : lesser_troubles).push_back(std::move(trouble));
@@ -156,18 +164,20 @@ Overview::Overview(const States& round, const Registry& all, std::string watched
   if (!states.relays().empty()) figures = figures_of(registry, robots_by_state[kUnheard] > 0);
 
   const std::size_t up = states.relays().size() + unseen.size();
-  const std::size_t in_use = up - std::ranges::count_if(states.relays(), in_reserve);
-  const double passed_over =
-      1 - kRelaysOfARobot / std::max(static_cast<double>(in_use), kRelaysOfARobot);
   const bool any_hears = !std::ranges::all_of(states.relays(), hears_nobody);
   for (const RelayState& relay : states.relays()) {
     const std::size_t its = steered[relay.name()];
+    const std::size_t in_use = up - std::ranges::count_if(states.relays(), [&](auto& other) {
+                                 return in_reserve(other) || other.zone() != relay.zone();
+                               });
+    const double passed_over =
+        1 - kRelaysOfARobot / std::max(static_cast<double>(in_use), kRelaysOfARobot);
     const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new() && !relay.just_woke();
     relays.push_back({&relay, its,
                       its + relay.standbys() == 0 &&
                           std::ranges::none_of(relay.robots(), is_heard) && relay.open() &&
                           !in_reserve(relay) && found &&
-                          std::pow(passed_over, settled) < kLeastChance,
+                          std::pow(passed_over, settled[relay.zone()].size()) < kLeastChance,
                       any_hears && hears_nobody(relay) && !relay.draining() &&
                           relay.up_ms() > kRelayFoundMs && !relay.just_woke()});
   }

@@ -96,7 +96,7 @@ std::optional<Finding> judge_shared_pools(const std::vector<SiteSums>& sites,
 
 Result<> check_watched_address(std::string_view given) {
   const auto [site, address] = split_site(given);
-  if (address != given) TRY(io::check_site_name(site));
+  if (address != given && site != kHubsSite) TRY(io::check_site_name(site));
   TRY(io::split_address(address));
   return {};
 }
@@ -157,7 +157,7 @@ bool RegionPoller::sort_out(Poll& unnamed) {
   std::erase_if(unnamed.sites, [&](const auto& entry) {
     const auto& [address, site] = entry;
     return std::ranges::count(rest, address) == 0 ||
-           (!io::check_site_name(site) && site != kUnnamedSite);
+           (!io::check_site_name(site) && site != kUnnamedSite && site != kHubsSite);
   });
   is_region_ |= unnamed.from_region;
   if (is_one_cluster(unnamed)) return false;

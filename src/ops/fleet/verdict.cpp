@@ -8,6 +8,7 @@
 #include <set>
 
 #include "log/record.pb.h"
+#include "ops/fleet/keyrings.h"
 #include "ops/fleet/lateness.h"
 #include "ops/fleet/orders.h"
 #include "ops/fleet/versions.h"
@@ -71,20 +72,6 @@ bool reaches(std::size_t part, double share, std::size_t whole) {
   return static_cast<double>(part) >= share * static_cast<double>(whole);
 }
 
-// Whether the robot would be driving but for its trouble. One that was parked may have been
-// switched off.
-bool is_kept_from_work(const Trouble* one) {
-  const RobotState& robot = *one->robot;
-  const Trouble::Kind kind = one->kind;
-  if (kind > Trouble::kNoPlans || !should_work(robot)) return false;
-  // Its reason comes with its telemetry, which may be lost, and may be a local stop.
-  if (robot.motion() == wire::HALTED && kind == Trouble::kHalted &&
-      robot.telemetry().hindrance() == log::Hindrance::NONE) {
-    return robot.halted_ms() >= kReasonComesMs;
-  }
-  return kind != Trouble::kHalted || !is_brief_stop(robot);
-}
-
 // One that has just attached has yet to say.
 bool is_stalled(const RobotState& robot) {
   return wants_to_move(robot) && robot.waited_ms() > kStalledAfterMs &&
@@ -106,9 +93,13 @@ class Judge {
     judge_site();
     std::ranges::move(judge_orders(fleet_), std::back_inserter(findings_));
     judge_names();
-    all_just_woke() ? add_pause() : judge_servers();
-    judge_relays();
-    judge_keyrings();
+    if (fleet_.states.customer().empty()) {
+      all_just_woke() ? add_pause() : judge_servers();
+      judge_relays();
+    } else {
+      judge_accounts();
+    }
+    std::ranges::move(judge_keyrings(fleet_.states), std::back_inserter(findings_));
     judge_slowdown();
     judge_slots();
     judge_robots();
@@ -190,11 +181,11 @@ class Judge {
   void judge_site() {
     if (fleet_.site.empty() || fleet_.site == kUnnamedSite) return;
     for (const RelayState& relay : fleet_.states.relays()) {
-      if (!relay.has_site() || relay.site().name() == fleet_.site) continue;
+      if (site_of(relay).empty() || site_of(relay) == fleet_.site) continue;
       return add(Level::kFault, "wrong_site",
                  "An address that was given for this site leads to a relay of {}, so the figures "
                  "are not this site's. Correct the address.",
-                 as_text(relay.site().name()));
+                 as_text(site_of(relay)));
     }
   }
 
@@ -422,6 +413,17 @@ class Judge {
          "the other relays in `relays`");
   }
 
+  // A customer is told nothing of servers, and of hubs only this.
+  void judge_accounts() {
+    Names hubs;
+    for (const SilentRelay& hub : fleet_.states.silent()) hubs.push_back(hub.name());
+    if (!hubs.empty()) {
+      add(Level::kUnknown, "relays_unseen", "Any robots at these hubs are left out: {}.",
+          some_of(hubs));
+    }
+    if (all_just_woke()) add_pause();
+  }
+
   // Relays that were never heard, or that have been silent for so long that they are forgotten.
   void judge_absent(const Names& addresses) {
     if (addresses.empty()) return;
@@ -441,26 +443,6 @@ class Judge {
         " After one more restart or failure, robots may stand until these are heard: {}. Name any "
         "that is gone for good in `retired`, in the other relays' configs.",
         some_of(missing));
-  }
-
-  void judge_keyrings() {
-    std::map<std::string_view, Names> by_digest;
-    for (const RelayState& relay : fleet_.states.relays()) {
-      by_digest[relay.keyring_digest()].push_back(relay.name());
-    }
-    for (const SilentRelay& relay : fleet_.states.silent()) {
-      if (!relay.keyring_digest().empty())
-        by_digest[relay.keyring_digest()].push_back(relay.name());
-    }
-    if (by_digest.size() < 2) return;
-    std::vector<std::string> groups;
-    groups.reserve(by_digest.size());
-    for (const auto& [digest, names] : by_digest) {
-      groups.push_back(fmt::format("{} on {}", as_text(digest), some_of(names)));
-    }
-    add(Level::kWarning, "keyrings_differ",
-        "The relays' keyrings differ, so a revoked key may still work: {}.",
-        fmt::join(groups, "; "));
   }
 
   // Each robot counts once, whatever the cause.
@@ -634,6 +616,11 @@ class Judge {
   void add_no_failure() {
     const std::string servers = counted(fleet_.servers.size(), "server");
     const std::string relays = counted(fleet_.relays.size(), "relay");
+    if (const std::string& site = fleet_.states.customer(); !site.empty()) {
+      if (fleet_.robots == 0)
+        return add(Level::kUnknown, "no_robots", "No robot of {} is connected.", site);
+      return add(Level::kWell, "none", "{} has {} up.", site, counted(fleet_.robots, "robot"));
+    }
     if (fleet_.robots == 0) {
       const std::size_t gone = fleet_.robots_by_state[kSignedOff];
       return add(Level::kUnknown, "no_robots", "{} and {} are up, and no robot is connected. {}",
@@ -665,6 +652,18 @@ class Judge {
 };
 
 }  // namespace
+
+bool is_kept_from_work(const Trouble* one) {
+  const RobotState& robot = *one->robot;
+  const Trouble::Kind kind = one->kind;
+  if (kind > Trouble::kNoPlans || !should_work(robot)) return false;
+  // Its reason comes with its telemetry, which may be lost, and may be a local stop.
+  if (robot.motion() == wire::HALTED && kind == Trouble::kHalted &&
+      robot.telemetry().hindrance() == log::Hindrance::NONE) {
+    return robot.halted_ms() >= kReasonComesMs;
+  }
+  return kind != Trouble::kHalted || !is_brief_stop(robot);
+}
 
 Level level_of_losses(const std::map<std::string, PoolSums>& pools) {
   std::size_t lost = 0, left = 0;

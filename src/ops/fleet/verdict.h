@@ -24,6 +24,9 @@ struct Finding {
   bool of_shared_pools = false;  // A loss that the whole region has.
 };
 
+// Whether the robot would be driving but for its trouble. One that was parked may have been
+// switched off.
+bool is_kept_from_work(const Trouble* one);
 Level level_of_losses(const std::map<std::string, PoolSums>& pools);
 
 // Worst first, and among equals a cause before its effects. The first is the verdict, so there

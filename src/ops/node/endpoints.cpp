@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "io/clock.h"
+#include "ops/fleet/customers.h"
 #include "ops/metrics.h"
 #include "ops/node/sampler.h"
 
@@ -82,7 +83,8 @@ HttpReply model_reply(const server::View& view, std::string_view path) {
 
 class RelayEndpoints {
  public:
-  explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
+  RelayEndpoints(host::RelayHost& relay, Accounts* accounts)
+      : relay_(relay), accounts_(accounts), snapshots_(relay) {}
 
   HttpReply reply(std::string_view path, std::string_view query) {
     const std::scoped_lock lock(mutex_);
@@ -122,6 +124,7 @@ class RelayEndpoints {
     // Half a sample is never served.
     auto snapshot = *std::exchange(snapshots_.newest, std::nullopt);
     sampler_.take(snapshot);
+    if (accounts_ != nullptr) accounts_->renew(sampler_.states().relays(0));
     snapshots_.newest = std::move(snapshot);
   }
 
@@ -156,6 +159,7 @@ class RelayEndpoints {
   }
 
   host::RelayHost& relay_;
+  Accounts* accounts_;
   std::mutex mutex_;
   std::mutex one_timeline_;
   Snapshots<host::RelayHost> snapshots_;
@@ -168,8 +172,23 @@ class RelayEndpoints {
 
 }  // namespace
 
-HttpHandler endpoints_of(host::RelayHost& relay) {
-  return std::bind_front(&RelayEndpoints::reply, std::make_shared<RelayEndpoints>(relay));
+void Accounts::renew(const RelayState& hub) {
+  if (!is_hub(hub)) return;
+  std::map<std::string, std::string> by_site;
+  for (const auto& [site, account] : accounts_in(hub)) by_site[site] = account.SerializeAsString();
+  const std::scoped_lock lock(mutex_);
+  by_site_.swap(by_site);
+  good_until_ = io::system_clock().now() + 2 * Sampler::kPeriod;
+}
+
+std::string Accounts::of(const std::string& site) const {
+  const std::scoped_lock lock(mutex_);
+  if (io::system_clock().now() > good_until_) return "";
+  return by_site_.at(by_site_.contains(site) ? site : "");
+}
+
+HttpHandler endpoints_of(host::RelayHost& relay, Accounts* accounts) {
+  return std::bind_front(&RelayEndpoints::reply, std::make_shared<RelayEndpoints>(relay, accounts));
 }
 
 HttpHandler endpoints_of(host::ServerHost& server) {

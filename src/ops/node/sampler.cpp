@@ -75,6 +75,8 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_just_woke(snapshot.at - kFoundAfterPause < snapshot.view.woke);
   for (const std::string& name : snapshot.view.doubled_relays) state.add_doubled_relays(name);
   for (const std::string& seed : snapshot.view.absent_seeds) state.add_absent_seeds(seed);
+  const bool names_zone = !snapshot.view.zone.empty() && !snapshot.site.name.empty();
+  state.set_zone(names_zone ? snapshot.site.name : snapshot.view.zone);
   state.set_open(snapshot.view.open);
   state.set_draining(snapshot.view.draining);
   state.set_duty(static_cast<std::uint32_t>(snapshot.view.duty));

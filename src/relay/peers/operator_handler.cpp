@@ -143,6 +143,9 @@ void OperatorHandler::answer_for_estate(Instant now, Caller& caller, wire::Order
   if (report.disk_trouble().empty() && applied && (request.has_give() || request.has_lift()))
     report.set_disk_trouble(confirmation.obstacle);
   report.set_catching_up(!voting.is_sure());
+  // Until it is sure, it may not know that this key is withdrawn.
+  if (request.account() && voting.is_sure() && !caller.courier.busy())
+    report.set_account(parts_.options.account_of(caller.site));
 }
 
 void OperatorHandler::send(Instant now, Caller& caller, const wire::Envelope& answer) {

@@ -1,0 +1,48 @@
+"""The vendor sees every customer from one address, and a customer sees itself alone."""
+import json
+
+from rig import Kserve, slow, steady, wait_for
+from rig.estate import Estate
+
+
+def test_status_of_an_estate(make_site):
+    site = make_site(relays=0)
+    estate = Estate(site, hubs=4, zones=2)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray", "cart")
+    estate.customer("c2", "tray")
+    robots = [estate.robot("c1/tray", hubs=[0, 2]), estate.robot("c1/cart", hubs=[1, 3]),
+              estate.robot("c2/tray", hubs=[1, 3])]
+    for robot in robots:
+        robot.drives()
+
+    def ask(*words):
+        return site.leash("status", estate.addresses[0], *words)
+
+    def status(*words):
+        return json.loads(ask("--json", "--all", *words).stdout)
+
+    assert wait_for(lambda: status()["verdict"]["level"] == "well", 60), ask().stdout
+    whole = status()
+    assert len(whole["relays"]) == 4 and whole["customers"]["count"] == 2
+
+    hold = site.leash("order", "hold", "--all", "--why", "spill at c2", "--wait",
+                      "--relay", estate.addresses[0], "--key", "c2/operator.key")
+    assert hold.returncode == 0, hold.stderr
+    own = ask("--json", "--all", "--key", "c1/operator.key")
+    assert [robot["name"] for robot in json.loads(own.stdout)["all_robots"]] == \
+           ["c1/cart", "c1/tray"]
+    assert "c2/" not in own.stdout and "spill" not in own.stdout and "gpu" not in own.stdout
+    assert wait_for(lambda: "1 of 1 robots obey" in ask("--key", "c2/operator.key").stdout, 30)
+
+    robots[1].process.kill()
+    assert wait_for(lambda: "c1: 1 of 2 robots out of work. c1/cart" in ask().stdout, 30)
+    assert wait_for(lambda: ask("--key", "c1/operator.key").returncode == 5, 30)
+    assert wait_for(lambda: ask("--key", "c2/operator.key").returncode == 0, 30)
+
+    estate.keys("issue", "vendor", "--role", "operator")
+    refused = ask("--key", "vendor.key")
+    assert refused.returncode == 2 and "no customer's key" in refused.stderr
+    estate.keys("revoke", "c2/")
+    revoked = ask("--key", "c2/operator.key")
+    assert revoked.returncode == 2 and not revoked.stdout
