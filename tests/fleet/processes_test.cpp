@@ -219,6 +219,10 @@ TEST_F(TwoMachines, ShareARadioAndALine) {
   expect_kept_and_driving_at_end(report);
   EXPECT_EQ(report.fresh_share_by_second.at(3), 0);
   EXPECT_GT(report.media.radios.at("wifi").at(0).air_share, 0);
+  // Both machines ran a part of each line.
+  const double sent = report.media.lines.at("site").outward.mbit_s;
+  EXPECT_GT(sent, 0);
+  EXPECT_NEAR(report.media.lines.at("zone").inward.mbit_s, sent, 0.1 * sent);
 }
 
 // Robots shape their own links, so those on the other machine must learn which relay is cut.

@@ -20,10 +20,12 @@ class Bench {
       : scenario(parse("warmup_s = 0\n" + text)),
         relay(scenario.relays.nodes.first),
         server(scenario.relays.nodes.end),
-        media(scenario, 0, 1, [this](Burst burst) {
-          if (burst.leg == Leg::kArrived) return arrived.push_back(std::move(burst));
-          media.take(std::move(burst));
-        }) {}
+        media(
+            scenario, [](std::size_t) { return true; },
+            [this](Burst burst) {
+              if (burst.leg == Leg::kArrived) return arrived.push_back(std::move(burst));
+              media.take(std::move(burst));
+            }) {}
 
   void send(Duration at, NodeIndex from, NodeIndex to, std::size_t packets, bool marked = false,
             std::uint8_t interface = 0) {

@@ -93,6 +93,18 @@ TEST(Placement, DealsNodesInTurnUnlessARuleSaysOtherwise) {
   EXPECT_EQ(io::to_string(placement.relay_addresses(scenario).at(1)), "127.0.0.3:7402");
 }
 
+TEST(Placement, RunsEachRadioAndLineBesideItsNodes) {
+  const auto media_with = [](const std::string& faults) {
+    const Scenario scenario = far_fleet(faults);
+    return or_throw(place(scenario, {"127.0.0.1:7400", "127.0.0.2:7400", "127.0.0.3:7400"},
+                          {"pickers=2", "pool=1"}))
+        .machines_of_media(scenario);
+  };
+  EXPECT_THAT(media_with(""), ElementsAre(2, std::nullopt, std::nullopt));
+  EXPECT_THAT(media_with("[[faults]]\nat_s = 1\nkind = 'line_rate'\ntarget = 'zone'\nto = 9"),
+              ElementsAre(2, std::nullopt, 1));
+}
+
 TEST(Placement, RefusesWhatCannotWork) {
   const auto error = [](const std::string& second, const std::string& rule) {
     const Result<Placement> placement = place(small_fleet(), {"127.0.0.1:7400", second}, {rule});

@@ -31,19 +31,21 @@ Leg next_leg(const Scenario& scenario, const Waybill& burst) {
 }
 
 std::size_t medium_of(const Scenario& scenario, const Waybill& burst) {
-  const NodeIndex node = burst.leg <= Leg::kLineOut ? burst.from : burst.to;
+  const NodeIndex node = near_end_of(burst);
   return is_by_air(burst.leg) ? scenario.robot_group(node).radios.at(burst.interface)
                               : scenario.radios.size() + scenario.nodes[node].place;
 }
 
-Media::Media(const Scenario& scenario, std::size_t part, std::size_t parts, const Outlet& outlet)
+Media::Media(const Scenario& scenario, const std::function<bool(std::size_t)>& is_of_this_part,
+             const Outlet& outlet)
     : scenario_(scenario), radios_(scenario.radios.size()), lines_(scenario.places.size()) {
   const Outlet onward = [&scenario, outlet](Burst burst) {
     burst.leg = after(burst.leg);
     burst.leg = next_leg(scenario, burst);
     outlet(std::move(burst));
   };
-  for (std::size_t medium = part; medium < media_in(scenario); medium += parts) {
+  for (std::size_t medium = 0; medium < media_in(scenario); ++medium) {
+    if (!is_of_this_part(medium)) continue;
     if (medium < radios_.size()) {
       radios_[medium] = std::make_unique<Air>(scenario, medium, onward);
     } else {

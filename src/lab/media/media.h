@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <queue>
@@ -21,9 +22,13 @@ namespace leash::lab {
 bool has_media_between(const Scenario& scenario, NodeIndex one, NodeIndex other);
 // The first leg that the burst has, of its `leg` and those after it.
 Leg next_leg(const Scenario& scenario, const Waybill& burst);
-// Media are numbered: the radios as in the scenario, and then each place's line. Medium N belongs
-// to part N modulo their count. This is for a burst that has not arrived.
+// Media are numbered: the radios as in the scenario, and then each place's line. This is for a
+// burst that has not arrived, as is the next.
 std::size_t medium_of(const Scenario& scenario, const Waybill& burst);
+// The burst's end that is at that medium.
+inline NodeIndex near_end_of(const Waybill& burst) {
+  return burst.leg <= Leg::kLineOut ? burst.from : burst.to;
+}
 inline std::size_t media_in(const Scenario& scenario) {
   return scenario.radios.size() + scenario.places.size();
 }
@@ -56,7 +61,8 @@ class Media {
  public:
   // `outlet` gets each burst, ahead of its time, with the leg that it is to take next. It may call
   // take().
-  Media(const Scenario& scenario, std::size_t part, std::size_t parts, const Outlet& outlet);
+  Media(const Scenario& scenario, const std::function<bool(std::size_t medium)>& is_of_this_part,
+        const Outlet& outlet);
 
   // Give them in the order of their sending. A burst's time may be to come; one that is past is
   // now. Returns how much later that has made it.

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <set>
 #include <string_view>
 
@@ -185,6 +187,26 @@ std::vector<io::Address> Placement::carrier_addresses(const Scenario& scenario) 
     ++addresses[machine_of[relay]].port;
   }
   return addresses;
+}
+
+std::vector<std::optional<std::size_t>> Placement::machines_of_media(
+    const Scenario& scenario) const {
+  std::vector<std::optional<std::size_t>> media(scenario.radios.size(), 0);
+  for (const RobotGroup& group : std::views::reverse(scenario.robots)) {
+    if (group.nodes.size() == 0) continue;
+    for (const std::size_t radio : group.radios) media[radio] = machine_of[group.nodes.first];
+  }
+  for (std::size_t place = 0; place < scenario.places.size(); ++place) {
+    const bool queues = scenario.places[place].line_bit_s > 0 ||
+                        std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+                          return fault.kind == FaultKind::kLineRate && fault.medium == place;
+                        });
+    const auto first = std::ranges::find(scenario.nodes, place, &Node::place);
+    media.emplace_back();
+    if (queues && first != scenario.nodes.end())
+      media.back() = machine_of[first - scenario.nodes.begin()];
+  }
+  return media;
 }
 
 Result<Placement> place(const Scenario& scenario, const std::vector<std::string>& machines,

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct Placement {
   [[nodiscard]] std::vector<NodeIndex> nodes_on(std::size_t machine) const;
   [[nodiscard]] std::vector<io::Address> relay_addresses(const Scenario& scenario) const;
   [[nodiscard]] std::vector<io::Address> carrier_addresses(const Scenario& scenario) const;
+  // Each radio and line runs beside the first node that uses it, so that a packet changes machine
+  // once. A line that never queues has no one machine.
+  [[nodiscard]] std::vector<std::optional<std::size_t>> machines_of_media(
+      const Scenario& scenario) const;
 };
 
 // `machines` are "host:port". Nodes are dealt to all of them in turn. A rule such as

@@ -148,12 +148,15 @@ class RunSetup {
     if (placement_) {
       carriers.addresses = placement_->carrier_addresses(scenario_);
       carriers.of_node = placement_->machine_of;
+      carriers.of_medium = placement_->machines_of_media(scenario_);
       return carriers.bind(share_.me, share_.me + 1);
     }
     const std::size_t count =
         std::min(media_in(scenario_), 1 + site_.nodes.size() / kNodesOfACarrier);
     carriers.addresses.assign(count, site_.dial_from);
     carriers.of_node.resize(site_.nodes.size());
+    for (std::size_t medium = 0; medium < media_in(scenario_); ++medium)
+      carriers.of_medium.emplace_back(medium % count);
     return carriers.bind(0, count);
   }
 

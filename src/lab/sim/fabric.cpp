@@ -52,8 +52,9 @@ Fabric::Fabric(const lab::Scenario& scenario, Mailboxes& mailboxes, std::size_t 
       mailboxes_(mailboxes),
       shard_(shard),
       agenda_(agenda),
-      media_(scenario, shard, mailboxes.shards_,
-             [this](lab::Burst burst) { pass_on(std::move(burst)); }),
+      media_(
+          scenario, [&](std::size_t medium) { return medium % mailboxes.shards_ == shard; },
+          [this](lab::Burst burst) { pass_on(std::move(burst)); }),
       media_due_(agenda,
                  [this] {
                    media_.advance(agenda_.now());

@@ -49,6 +49,7 @@ MediaUse sum_media_use(const lab::Scenario& scenario,
   MediaUse all;
   for (const lab::Radio& radio : scenario.radios) all.radios[radio.name].resize(radio.cells);
   records::Punctuality carriers;
+  std::map<std::pair<std::uint32_t, bool>, records::LineUse> lines;  // Machines may share one.
   for (const records::HostRecords& host : hosts) {
     for (const records::CellUse& use : host.cells) {
       if (use.radio >= scenario.radios.size()) continue;
@@ -57,8 +58,11 @@ MediaUse sum_media_use(const lab::Scenario& scenario,
     }
     for (const records::LineUse& use : host.lines) {
       if (use.place >= scenario.places.size()) continue;
+      records::LineUse& sum = lines[{use.place, use.inward}];
+      sum.carried_bytes += use.carried_bytes;
+      sum.dropped_bytes += use.dropped_bytes;
       MediaUse::Line& line = all.lines[scenario.places[use.place].name];
-      (use.inward ? line.inward : line.outward) = figures_of(use, scenario.duration);
+      (use.inward ? line.inward : line.outward) = figures_of(sum, scenario.duration);
     }
     for (const auto [deliveries, late, missed, restarted] : host.punctuality) {
       carriers = {carriers.deliveries + deliveries, carriers.late + late, carriers.missed + missed,

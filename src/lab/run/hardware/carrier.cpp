@@ -25,8 +25,12 @@ class Carrier {
         carriers_(site.carriers),
         index_(index),
         socket_(carriers_.sockets.at(index).number()),
-        media_(site.scenario, index, carriers_.addresses.size(),
-               [this](Burst burst) { pass_on(std::move(burst)); }),
+        media_(
+            site.scenario,
+            [&](std::size_t medium) {
+              return carriers_.of_medium[medium].value_or(index) == index;
+            },
+            [this](Burst burst) { pass_on(std::move(burst)); }),
         delivery_(io::adopt_udp(loop, carriers_.delivery.number())),
         timer_(loop, [this] { advance(); }),
         odometer_timer_(loop, [this] { read_odometers(); }),
@@ -74,8 +78,8 @@ class Carrier {
 
   [[nodiscard]] bool is_sound(Drive drive) const {
     return drive.robot < site_.scenario.robot_count() &&
-           carriers_.owner_of(drive.radio) == index_ &&
-           std::ranges::count(site_.scenario.robot_group(drive.robot).radios, drive.radio) > 0;
+           std::ranges::count(site_.scenario.robot_group(drive.robot).radios, drive.radio) > 0 &&
+           carriers_.of_medium[drive.radio] == index_;
   }
 
   [[nodiscard]] bool is_sound(const Waybill& burst) const {
@@ -90,8 +94,7 @@ class Carrier {
 
   void pass_on(Burst burst) {
     const bool arrived = burst.leg == Leg::kArrived;
-    const std::size_t next = arrived ? carriers_.of_node[burst.to]
-                                     : carriers_.owner_of(medium_of(site_.scenario, burst));
+    const std::size_t next = carriers_.next_for(site_.scenario, burst);
     if (arrived && carriers_.sockets.contains(next)) {
       const Duration at = burst.at;
       arrivals_.emplace(at, std::move(burst));

@@ -55,9 +55,16 @@ void Carriers::send(std::size_t carrier, Waybill burst, std::string_view bytes) 
   }
 }
 
-void Carriers::send(Drive drive) const { post(*this, owner_of(drive.radio), {run, drive}, {}); }
+void Carriers::send(Drive drive) const {
+  post(*this, of_medium[drive.radio].value_or(0), {run, drive}, {});
+}
 
 void Carriers::send(Joined joined) const { post(*this, of_node[joined.robot], {run, joined}, {}); }
+
+std::size_t Carriers::next_for(const Scenario& scenario, const Waybill& burst) const {
+  if (burst.leg == Leg::kArrived) return of_node[burst.to];
+  return of_medium[medium_of(scenario, burst)].value_or(of_node[near_end_of(burst)]);
+}
 
 io::Address Carriers::stand_in_for(LinkEnd end) const {
   io::Address address = first_stand_in;

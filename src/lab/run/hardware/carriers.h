@@ -42,7 +42,8 @@ struct Carriers {
   void send(std::size_t carrier, Waybill burst, std::string_view bytes) const;
   void send(Drive drive) const;
   void send(Joined joined) const;
-  [[nodiscard]] std::size_t owner_of(std::size_t medium) const { return medium % addresses.size(); }
+  // The one that a burst goes to next.
+  [[nodiscard]] std::size_t next_for(const Scenario& scenario, const Waybill& burst) const;
 
   [[nodiscard]] io::Address stand_in_for(LinkEnd end) const;
   [[nodiscard]] std::optional<LinkEnd> behind(const io::Address& stand_in) const;
@@ -52,6 +53,8 @@ struct Carriers {
   std::vector<io::Address> addresses;
   // With several machines each has one carrier, and this says whose each node is.
   std::vector<std::size_t> of_node;
+  // Likewise. A line that has none is run by each machine, for its own nodes.
+  std::vector<std::optional<std::size_t>> of_medium;
   std::map<std::size_t, io::Descriptor> sockets;
   io::Descriptor delivery{-1};  // Packets leave it for nodes. Nothing comes to it.
   io::Address first_stand_in;

@@ -87,7 +87,7 @@ void ShapedSocket::send_after(Duration delay, const io::Address& to, LinkEnd pee
                   .stride = io::kMaxPacketBytes,
                   .headers = kUdpAndIpBytes};
   waybill.leg = next_leg(scenario_, waybill);
-  carriers_.send(carriers_.owner_of(medium_of(scenario_, waybill)), waybill, burst);
+  carriers_.send(carriers_.next_for(scenario_, waybill), waybill, burst);
 }
 
 void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
