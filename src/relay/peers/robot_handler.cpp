@@ -68,6 +68,8 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
     } else if (robot.last().instruction() != instruction && robot.last().chained() == 0) {
       parts_.delivery.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
     }
+  }
+  if (robot.attached() || robot.last().directory_digest() != 0) {
     parts_.mesh.serve_directory(now, robot.last().directory_digest(), robot.directory_feed,
                                 robot.channel);
   }

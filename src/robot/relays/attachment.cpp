@@ -12,7 +12,6 @@ namespace leash::robot {
 namespace {
 
 constexpr std::size_t kRelaysWanted = 2;
-constexpr std::size_t kMostSeeds = 16;  // That are dialled at once.
 constexpr Duration kMaintenancePeriod = 250ms;
 // A relay that answers this soon after it was left for dead is slow or lossy.
 constexpr Duration kFlakyWithin = 1s;
@@ -35,6 +34,10 @@ constexpr Duration kReachPatience = 800ms;
 constexpr Duration kNewcomerFor = 2s;
 // A reserve has few slots or none, so a robot leaves it this many times sooner than another cell.
 constexpr int kSoonerHome = 5;
+// A zone that returns has one cell and no credit, so its sites come back one by one. A robot that
+// has only just left it is not one of that crowd.
+constexpr Duration kSitesReturnOver = 10s;
+constexpr Duration kGuestAfter = 5s;
 // A relay may go on saying that answers are too late for this long after late frames.
 constexpr Duration kLateFramesAreFeltFor = 5s;
 
@@ -49,6 +52,10 @@ bool is_nearer(const RelayLink& relay, const RelayLink& primary) {
 
 bool has_offered_more(const RelayLink& relay) {
   return relay.path().echoed()[0] - kReachPatience - 2 * relay.throttle > relay.better_since;
+}
+
+bool may_soon_win(const RelayLink& standby) {
+  return standby.better_since != kNever || standby.race.in_doubt();
 }
 
 // A relay that was slow or lossy is still better than one with no servers in time. It is better
@@ -72,6 +79,7 @@ Attachment::Attachment(Instant now, const std::string& robot,
       roster_(robot, relays, kRelaysWanted, network),
       // Robots come back to a returning relay one by one, no faster than slots can follow.
       settle_(1s + Duration(Random(seed)() % Duration(4s).count())),
+      sites_turn_(stable_hash(robot.substr(0, robot.find('/'))) % kSitesReturnOver.count()),
       next_maintenance_(now) {}
 
 RelayLink* Attachment::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
@@ -119,6 +127,7 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   if (echo.large_site()) roster_.leave_site_behind();
   roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT,
                   from.throttle + from.slack / 2);
+  rank_links();
   for (RelayLink& relay : links_) compare(now, relay);
   return true;
 }
@@ -156,7 +165,8 @@ void Attachment::compare(Instant now, RelayLink& other) {
   if (current == nullptr || current == &other) return;
   other.race.judge(now, race_margin(other, *current), heartbeats_.radio_loss(*current, other));
   const float ratio = is_shunned(now, other, *current) ? 0 : offer_ratio(now, other);
-  const ReachBounds bounds = roster_.cells() > wire::kRelaysOfAServer ? kDealtByHash : kAllHearAll;
+  const bool hear_alike = roster_.cells() <= wire::kRelaysOfAServer && !is_abroad(other);
+  const ReachBounds bounds = hear_alike ? kAllHearAll : kDealtByHash;
   note_since(now, ratio > bounds.better, other.better_since);
   note_since(now,
              ratio > bounds.as_good && other.welcome == wire::OPEN && other.rank > current->rank,
@@ -165,7 +175,15 @@ void Attachment::compare(Instant now, RelayLink& other) {
 
 void Attachment::on_directory(const wire::Directory& directory) {
   roster_.on_directory(directory);
+  rank_links();
+}
+
+void Attachment::rank_links() {
   for (RelayLink& relay : links_) relay.rank = roster_.rank(relay.name);
+}
+
+std::uint64_t Attachment::directory_digest(const RelayLink& relay) const {
+  return roster_.digest_for(relay.name, primary() != nullptr ? primary()->name : "");
 }
 
 wire::Heartbeat::Placing Attachment::placing(Instant now) const {
@@ -181,13 +199,13 @@ void Attachment::maintain(Instant now, const std::string& version) {
   if (now < next_maintenance_) return;
   next_maintenance_ = now + kMaintenancePeriod;
   roster_.set_version(version);
-  for (RelayLink& relay : links_) relay.rank = roster_.rank(relay.name);
+  rank_links();
   std::erase_if(avoidances_, [&](const auto& relay) { return relay.second.forgotten(now); });
   // A poor relay stays linked, so that its recovery is seen, but it is no standby.
   const bool one_is_poor = std::ranges::any_of(links_, [&](const RelayLink& relay) {
     return relay.link() == primary_ ? relay.too_late : is_poor(now, relay);
   });
-  roster_.set_wanted(roster_.knows_home() ? kRelaysWanted + (one_is_poor ? 1 : 0) : kMostSeeds);
+  roster_.set_wanted(kRelaysWanted + (one_is_poor ? 1 : 0));
   for (const LinkId closed : roster_.maintain(now, primary_)) forget(closed);
 }
 
@@ -196,20 +214,43 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   if (current == nullptr) return standby(now);
   if (now >= current->path().overdue_at()) return refuge(now);
   RelayLink* other = standby(now);
-  if (other == nullptr || now >= other->path().overdue_at()) return nullptr;
-  if (current->welcome == wire::CLOSED) return other->welcome != wire::CLOSED ? other : nullptr;
+  if (other == nullptr || is_preferred(now, *other, wants_plans)) return other;
+  // What ails a hub may ail its whole zone, and then the standby is no better.
+  const auto abroad = std::ranges::find_if(links_, [&](const RelayLink& relay) {
+    return is_abroad(relay) && !has_lapsed(now, relay) && is_preferred(now, relay, wants_plans) &&
+           !may_soon_win(*other);
+  });
+  return abroad == links_.end() ? nullptr : &*abroad;
+}
+
+bool Attachment::is_preferred(Instant now, const RelayLink& other, bool wants_plans) const {
+  const RelayLink& current = *primary();
+  if (now >= other.path().overdue_at()) return false;
+  if (current.welcome == wire::CLOSED) return other.welcome != wire::CLOSED;
   // Quick echoes and many slots are of no use where no frame arrives.
-  if (other->frame_race.is_barred()) return nullptr;
-  const bool better = is_nearer(*other, *current) || (wants_plans && has_offered_more(*other));
-  return better || is_home(now, *other) ? other : nullptr;
+  if (other.frame_race.is_barred() || awaits_sites_turn(now, other)) return false;
+  return is_nearer(other, current) || (wants_plans && has_offered_more(other)) ||
+         is_home(now, other);
+}
+
+bool Attachment::awaits_sites_turn(Instant now, const RelayLink& other) const {
+  const RelayLink& current = *primary();
+  return is_abroad(other) && other.rank > current.rank && current.welcome == wire::OPEN &&
+         !current.too_late && other.as_good_since > attached_ + kGuestAfter &&
+         other.as_good_since > now - sites_turn_;
 }
 
 // From a primary that is silent.
 RelayLink* Attachment::refuge(Instant now) {
   const RelayLink& current = *primary();
+  // One hub's death is no reason to leave its zone.
+  const bool zone_answers = std::ranges::any_of(links_, [&](const RelayLink& other) {
+    return !is_abroad(other) && other.witness.echoes > 1 && other.welcome == wire::OPEN &&
+           !has_lapsed(now, other);
+  });
   RelayLink* found = nullptr;
   for (RelayLink& other : links_) {
-    if (other.welcome == wire::CLOSED) continue;
+    if (other.welcome == wire::CLOSED || (zone_answers && is_abroad(other))) continue;
     if (!has_failed(now, current, other) && !is_nearer(other, current)) continue;
     if (found == nullptr || &other == standby(now)) found = &other;
   }
@@ -229,6 +270,7 @@ bool Attachment::is_home(Instant now, const RelayLink& other) const {
 void Attachment::attach(Instant now, RelayLink& relay) {
   if (primary_ == LinkId{}) found_one_ = now;
   first_attached_ = std::min(first_attached_, now);
+  attached_ = now;
   if (RelayLink* last = primary()) {
     if (now >= last->path().overdue_at()) last->left_for_dead = now;
     if (relay.race.primary_has_lost()) last->race.avoidance.set_longest(now);
@@ -300,6 +342,11 @@ RelayLink* Attachment::standby(Instant now) {
 
 bool Attachment::is_astray(const RelayLink& from, const RelayLink& other) const {
   return roster_.place(other.name) < roster_.place(from.name);
+}
+
+// In another zone than the primary.
+bool Attachment::is_abroad(const RelayLink& other) const {
+  return roster_.zone(other.name) != roster_.zone(primary()->name);
 }
 
 void Attachment::forget(LinkId link) {

@@ -36,7 +36,7 @@ class Attachment {
   // Some of a frame has reached it, so its heartbeats may only be waiting behind the rest.
   void on_receipt(Instant now, RelayLink& from);
   void on_directory(const wire::Directory& directory);
-  [[nodiscard]] std::uint64_t directory_digest() const { return roster_.directory_digest(); }
+  [[nodiscard]] std::uint64_t directory_digest(const RelayLink& relay) const;
   [[nodiscard]] wire::Heartbeat::Placing placing(Instant now) const;
   // Dials and closes links, when that is due.
   void maintain(Instant now, const std::string& version);
@@ -65,9 +65,13 @@ class Attachment {
  private:
   void compare(Instant now, RelayLink& other);
   [[nodiscard]] float offer_ratio(Instant now, const RelayLink& other) const;
+  [[nodiscard]] bool is_preferred(Instant now, const RelayLink& other, bool wants_plans) const;
+  [[nodiscard]] bool awaits_sites_turn(Instant now, const RelayLink& other) const;
   [[nodiscard]] RelayLink* refuge(Instant now);
   [[nodiscard]] bool is_home(Instant now, const RelayLink& other) const;
   [[nodiscard]] bool is_astray(const RelayLink& from, const RelayLink& other) const;
+  [[nodiscard]] bool is_abroad(const RelayLink& other) const;
+  void rank_links();
   void forget(LinkId link);
 
   wire::Network& network_;
@@ -76,9 +80,11 @@ class Attachment {
   std::map<std::string, Avoidance> avoidances_;  // Of relays whose links have ended.
   LinkId primary_{};
   Duration settle_;
+  Duration sites_turn_;
   Instant next_maintenance_;
   Instant found_one_ = Instant::min();  // When it last attached after having no relay.
   Instant first_attached_ = kNever;
+  Instant attached_;
   Heartbeats heartbeats_;
   StandIns stand_ins_;
 };

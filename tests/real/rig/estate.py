@@ -2,7 +2,7 @@
 import json
 import shutil
 
-from .basics import LEASH, free_port, run
+from .basics import LEASH, free_port, metrics, run
 from .models import SMALL
 from .robot import Robot
 from .site import PRETEND
@@ -44,6 +44,11 @@ class Estate:
     def kill(self, i):
         self.hubs[i].kill()
         self.hubs[i].wait()
+
+    def steered(self, i):
+        """How many robots are attached to that hub."""
+        return sum(count for name, count in metrics(self.addresses[i]).items()
+                   if name.startswith("leash_relay_robots{"))
 
     def serve(self, url, model=SMALL, slots=4):
         """Starts a server in each zone."""
