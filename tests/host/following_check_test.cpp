@@ -378,6 +378,26 @@ TEST(FollowingCheck, ABlockedRobotThatIsBumpedGoesOnOnceItIsFree) {
   }
 }
 
+// The readings are those of the example's robot, as it meets a pane at 0.3 rad.
+TEST(FollowingCheck, ARobotThatIsSwungRoundByWhatItHitsOnlyHaltsUnlessItTurnsOn) {
+  const auto fault_after = [](double share_of_speed, Duration swing) {
+    Bench bench({});
+    bench.run(0.6, 2s);
+    bench.spoil = [&](Odometry& reading) {
+      reading.linear_m_s *= share_of_speed;
+      reading.angular_rad_s = -1.3;
+      return true;
+    };
+    bench.run(0.6, swing);
+    bench.spoil = kSound;
+    bench.run(0.6, 1s);
+    return bench.fault();
+  };
+  EXPECT_EQ(fault_after(0.55, 400ms), Hindrance::BASE_ASTRAY);
+  EXPECT_EQ(fault_after(0.55, 800ms), Hindrance::BASE_OVERRAN);
+  EXPECT_EQ(fault_after(1, 400ms), Hindrance::BASE_OVERRAN);
+}
+
 TEST(FollowingCheck, ABaseThatStandsIsTriedAgainFromRest) {
   Bench bench({.gain = 0});
   bench.run(0, 1s);
