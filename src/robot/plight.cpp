@@ -11,6 +11,8 @@ constexpr double kClearlyMovedM = 0.3;
 constexpr Duration kStuckAfter = 10s;
 // A robot that must keep below this speed gets that much longer.
 constexpr std::int32_t kAmpleUmS = 100'000;
+// A sound but slow localiser may show no move for so far.
+constexpr std::int64_t kMostUnseenUm = 2'000'000;
 constexpr int kMostJams = 3;
 constexpr Duration kLeftAfter = 3s;
 constexpr std::size_t kPleaNoteBytes = 120;
@@ -26,6 +28,7 @@ void Plight::on_fix(const std::optional<Fix>& fix) {
   }
   place_ = fix ? std::optional(fix->position) : std::nullopt;
   tried_ = {};
+  pushed_um_ = 0;
 }
 
 void Plight::on_report(const guard::Report& report, Pilot& pilot) {
@@ -33,7 +36,9 @@ void Plight::on_report(const guard::Report& report, Pilot& pilot) {
   const bool planned = report.command && report.command->source == guard::Source::kPlan;
   if (!pilot.awaits_model()) {
     tried_ = {};
+    pushed_um_ = 0;
   } else if (planned && place_) {
+    pushed_um_ += magnitude(report.command->velocity.linear_um_s) / kTicksPerSecond;
     const std::int32_t top = std::min(pilot.tally().top.linear_um_s, report.speed_limit_um_s);
     tried_ += kTickPeriod * std::min(top, kAmpleUmS) / kAmpleUmS;
   }
@@ -47,7 +52,7 @@ void Plight::on_report(const guard::Report& report, Pilot& pilot) {
   has_pushed_ |= planned && pilot.awaits_model();
   if (pilot.logged_hindrance() == log::Hindrance::BASE_ASTRAY && std::exchange(has_pushed_, false))
     ++jams_;
-  pilot.set_plight(is_stuck(), is_blocked());
+  pilot.set_plight(is_stuck() || pushed_um_ > kMostUnseenUm, is_blocked());
 }
 
 void Plight::ask(std::string note) {

@@ -34,6 +34,7 @@ class Plight {
   std::function<void(std::string)> on_incident_;
   std::optional<orders::Position> place_;  // That the position has last clearly moved to.
   Duration tried_{};                       // For which plans have driven it there.
+  std::int64_t pushed_um_ = 0;             // And how far.
   InstructionId instruction_{};
   int jams_ = 0;  // Under that instruction, on one metre.
   bool has_pushed_ = false;

@@ -54,8 +54,10 @@ TEST_F(InAPlight, SpinningWheelsAreStuckAndNoProgress) {
   pass(12s, kAhead);
   EXPECT_FALSE(why());
   grips_ = false;
+  const std::uint64_t driven_um = pilot.tally().driven_um;
   pass(11s, kAhead);
   EXPECT_EQ(why(), Plea::STUCK);
+  EXPECT_LT(pilot.tally().driven_um - driven_um, 2'100'000);
   const Tally before = pilot.tally();
   pass(5s, kAhead);
   EXPECT_EQ(pilot.tally().driven_um, before.driven_um);

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "log/hindrance.h"
 #include "log/inspect/words.h"
+#include "log/velocities.h"
 
 namespace leash::log {
 namespace {
@@ -53,7 +54,10 @@ Lease::Lease(const Schedule& schedule, std::string hindrance)
     : first_(schedule.first_tick()),
       end_(first_ + schedule.leased_ticks()),
       frame_(schedule.frame()),
-      hindrance_(std::move(hindrance)) {}
+      hindrance_(std::move(hindrance)) {
+  if (!schedule.person().empty() && unpack(schedule.steps()) == std::vector{Velocity{}})
+    released_by_ = schedule.person();
+}
 
 void Lease::add(const Record& record, const Boot& boot, bool done) {
   if (record.has_brake() || record.has_missed()) {
@@ -114,6 +118,7 @@ void Lease::add_instruction(const Record& record, bool done) {
 std::string Lease::why_it_ended(bool drove_on) const {
   if (was_cut()) return cut_by_;
   if (!recalled_by_.empty()) return recalled_by_;
+  if (!released_by_.empty()) return printable(released_by_) + " had let go of the controls";
   if (done_just_after_) {
     return fmt::format("its last task was done, by the answer that followed the lease of frame {}",
                        frame_);

@@ -31,6 +31,7 @@ class Lease {
   Tick first_;
   Tick end_;
   std::uint64_t frame_;
+  std::string released_by_;   // The person who had let go of the stick.
   bool left_course_ = false;  // By a Brake or a Missed, in the lease or in its tail.
   std::string cut_by_;
   std::string halted_by_;    // A fault brakes as the local stop does, and is logged just before.

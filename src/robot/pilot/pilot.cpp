@@ -239,7 +239,9 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   log_hindrance(now);
   if (const std::optional<log::Lapse> lapse =
           waits_.on_report(now, report, now - camera_seen_at_, candidate_.has_value(),
-                           feed_.in_flight_for(now) > 0s)) {
+                           feed_.in_flight_for(now) > 0s);
+      lapse &&
+      !(driver_.is_person() && report.command && report.command->source == guard::Source::kStop)) {
     Record& record = feed_.note(now, Record::kLapse);
     record.set_tick(report.tick);
     *record.mutable_lapse() = *lapse;
