@@ -33,7 +33,7 @@ Result<Exit> look(const LookFlags& flags) {
   const Instant end = loop.clock().now() + from_seconds(flags.timeout_s);
   std::optional<desk::Picture> picture;
   io::Timer pause(loop, [&] { loop.stop(); });
-  while (!picture && !console.view().is_unknown && loop.clock().now() < end) {
+  while (!picture && console.view().mistake.empty() && loop.clock().now() < end) {
     pause.set(loop.clock().now() + 2ms);
     loop.run();
     console.use([&](Instant now, desk::Desk& desk) {
@@ -43,7 +43,7 @@ Result<Exit> look(const LookFlags& flags) {
   }
   const desk::View view = console.view();
   if (!picture) {
-    if (view.is_unknown) return fail("no relay hears a robot named {}", flags.robot);
+    if (!view.mistake.empty()) return fail("{}", view.mistake);
     fmt::print(stderr, "leash: no picture of {}: {}\n", flags.robot, view.obstacle);
     return Exit::kFleetFault;
   }

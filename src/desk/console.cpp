@@ -16,7 +16,9 @@ Console::Console(io::Loop& loop, const control_room::Access& access)
 
 View Console::view() const {
   View view = desk_.view(loop_.clock().now());
-  if (!view.is_heard && !view.is_unknown && !warning_.empty()) view.obstacle += "; " + warning_;
+  if (view.is_heard || !view.mistake.empty() || warning_.empty()) return view;
+  view.obstacle += "; " + warning_;
+  if (network_.stats().unwelcome > 0 && network_.stats().handshakes == 0) view.mistake = warning_;
   return view;
 }
 

@@ -40,8 +40,8 @@ Result<> check(const Taking& taking) {
 }
 
 std::string_view name_of(Phase phase) {
-  constexpr std::array kNames{"seeking", "looking",   "taking",
-                              "driving", "contested", "handing_back"};
+  constexpr std::array kNames{"seeking", "looking",   "taking",      "driving",
+                              "cut_off", "contested", "handing_back"};
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
@@ -82,7 +82,9 @@ Result<> Desk::watch(Instant now, const std::string& robot) {
   return {};
 }
 
-void Desk::follow_queue(Instant now) { next_queue_ = std::min(next_queue_, now); }
+void Desk::follow_queue(Instant now) {
+  if (next_queue_ == kNever) next_queue_ = now;
+}
 
 void Desk::attend(Instant now) {
   if (std::exchange(attended_, now) >= now - kAttentionLasts || !sighting_) return;
@@ -173,7 +175,8 @@ View Desk::view(Instant now) const {
   const wire::Sight& word = sighting_->word();
   const bool heard = sighting_->is_heard(now);
   view.is_heard = heard;
-  view.is_unknown = !heard && sighting_->is_unknown_to(now, relays_.at(site_));
+  if (!heard && sighting_->is_unknown_to(now, relays_.at(site_)))
+    view.mistake = "no relay hears a robot named " + shown_name_;
   view.confirmed = view.phase == Phase::kDriving && own_->durable;
   for (const auto& takeover : word.takeovers()) {
     if (!own_ || takeover.id() != own_->id()) view.others.push_back(takeover.by());
@@ -208,7 +211,8 @@ Phase Desk::phase(Instant now) const {
   if (!own_) return sighting_ && sighting_->is_heard(now) ? Phase::kLooking : Phase::kSeeking;
   if (own_->is_returned) return Phase::kHandingBack;
   const wire::Sight& word = sighting_->word();
-  if (word.drivable() && robot_has(own_->id())) return Phase::kDriving;
+  if (word.drivable() && robot_has(own_->id()))
+    return sighting_->is_heard(now) ? Phase::kDriving : Phase::kCutOff;
   const bool has_rival = std::ranges::any_of(word.takeovers(), [&](const auto& other) {
     return other.id() != own_->id() && std::ranges::count(own_->displaces, other.id()) == 0;
   });
@@ -268,8 +272,8 @@ void Desk::gaze(Instant now) {
 void Desk::ask_for_queue(Instant now) {
   next_queue_ = now + Queue::kAskedEvery;
   wire::Envelope message;
-  message.mutable_gaze();
   for (const std::string& site : sites_) {
+    queue_.fill(now, site, *message.mutable_gaze());
     messenger_.for_each_link(site, [&](auto&, wire::Channel& channel) { channel.send(message); });
   }
 }
@@ -299,6 +303,7 @@ void Desk::begin(Instant now, Errand errand) {
   errand_ = errand;
   orders::Errand next{.site = site_, .patience = kErrandPatience};
   if (errand == Errand::kRead && next_queue_ != kNever && !own_) next.site.clear();
+  if (errand == Errand::kRead && sighting_) next.reserves_at = site_;
   if (errand == Errand::kGive) next.give = own_->order;
   if (errand == Errand::kReturn || errand == Errand::kDisplace) {
     next.skips = sites_;
@@ -310,11 +315,16 @@ void Desk::begin(Instant now, Errand errand) {
       const std::uint64_t id =
           *std::ranges::find_if(own_->displaces, std::bind_front(&Desk::robot_has, this));
       lift.clear_order();
+      // At hubs, that order may be in the book of the robot's owner.
+      const std::string& robot = sighting_->robot();
+      if (robot.find('/') != robot.npos)
+        lift.mutable_order()->mutable_robots()->set_site(robot.substr(0, robot.find('/')));
       lift.mutable_order()->mutable_id()->set_series(id >> 32);
       lift.mutable_order()->mutable_id()->set_number(static_cast<std::uint32_t>(id));
     }
   }
   messenger_.begin(now, std::move(next));
+  if (errand == Errand::kGive) own_->order = *messenger_.errand().give;  // It may have its id now.
 }
 
 void Desk::conclude(Instant now) {
@@ -340,6 +350,9 @@ void Desk::conclude(Instant now) {
       if (orders::takes_over(order, sighting_->robot()))
         return end_takeover(order.given().by() + " has taken it over");
     }
+    // The vendor does not read a customer's book.
+    if (const View seen = view(now); !seen.others.empty())
+      return end_takeover(seen.others.back() + " has taken it over");
     return end_takeover("an operator has lifted the takeover");
   } else if (errand == Errand::kGive) {
     own_->durable = found.durable();

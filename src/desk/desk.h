@@ -32,6 +32,7 @@ enum class Phase : std::uint8_t {
   kLooking,
   kTaking,
   kDriving,
+  kCutOff,     // It has the robot, and does not hear it.
   kContested,  // Someone else has taken it too, so it stands until one takes it from the other.
   kHandingBack,
 };
@@ -41,7 +42,8 @@ struct View {
   std::string robot;
   Phase phase = Phase::kSeeking;
   bool is_heard = false;
-  bool is_unknown = false;  // Every relay of its site says so.
+  std::string
+      mistake;  // Bad input: every relay says that it has no such robot, or the key is wrong.
   // The robot has this desk's takeover, and that outlasts the loss of any one relay's disk.
   bool confirmed = false;
   std::vector<std::string> others;  // Who else has the robot.

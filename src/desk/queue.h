@@ -1,7 +1,6 @@
 // The robots that wait for a person, from the reports of all relays.
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,45 +14,40 @@ using RelaysBySite = std::map<std::string, std::vector<std::string>>;
 
 struct Waiting {
   std::string robot;  // As Desk::watch() takes it.
-  wire::Plea plea;
+  std::string why;
+  std::int64_t waited_s = 0;
+};
+
+struct Listing {
+  std::vector<Waiting> robots;  // The longest wait is first.
+  // The relays, or whole sites, that do not answer. Their robots are listed as they last were.
+  std::vector<std::string> mute;
 };
 
 class Queue {
  public:
   static constexpr Duration kAskedEvery = 1s;
 
+  // Asks after the site's robots that some relay has lost, since another may have them.
+  void fill(Instant now, const std::string& site, wire::Gaze& gaze) const;
   void on_report(Instant now, const std::string& site, const std::string& relay,
                  const wire::GazeReport& report) {
-    reports_[{site, relay}] = {now, report};
+    reports_[site][relay] = {now, report};
   }
-
-  // The longest wait is first. In place of an empty list it gives none, unless every relay answers.
-  [[nodiscard]] std::optional<std::vector<Waiting>> list(Instant now,
-                                                         const RelaysBySite& relays) const {
-    std::map<std::string, wire::Plea> pleas;
-    bool is_whole = true;
-    for (const auto& [site, names] : relays) {
-      is_whole &= !names.empty();
-      for (const std::string& relay : names) {
-        const auto last = reports_.find({site, relay});
-        if (last == reports_.end() || last->second.first < now - 3 * kAskedEvery) {
-          is_whole = false;
-          continue;
-        }
-        for (const auto& one : last->second.second.queue())
-          pleas[(relays.size() > 1 ? site + '/' : "") + one.robot()] = one.plea();
-      }
-    }
-    if (pleas.empty() && !is_whole) return {};
-    std::vector<Waiting> all;
-    all.reserve(pleas.size());
-    for (const auto& [robot, plea] : pleas) all.push_back({robot, plea});
-    std::ranges::stable_sort(all, std::greater(), [](auto& one) { return one.plea.waited_s(); });
-    return all;
-  }
+  [[nodiscard]] Listing list(Instant now, const RelaysBySite& relays) const;
 
  private:
-  std::map<std::pair<std::string, std::string>, std::pair<Instant, wire::GazeReport>> reports_;
+  struct Report {
+    Instant at;
+    wire::GazeReport report;
+
+    [[nodiscard]] bool is_old(Instant now) const { return at < now - 3 * kAskedEvery; }
+    [[nodiscard]] Duration silence(Instant now, const wire::GazeReport::Waiting& robot) const {
+      return robot.silent_s() * 1s + (is_old(now) ? now - at : 0s);
+    }
+  };
+
+  std::map<std::string, std::map<std::string, Report>> reports_;  // By site and relay.
 };
 
 }  // namespace leash::desk

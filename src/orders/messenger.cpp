@@ -77,11 +77,22 @@ Messenger::Messenger(const Seeds& seeds, wire::Network& network) : network_(netw
 void Messenger::begin(Instant now, Errand errand) {
   errand_ = std::move(errand);
   began_ = now;
+  if (errand_.give) use_spare_id();
   start_afresh(now);
+}
+
+void Messenger::use_spare_id() {
+  for (auto& [name, site] : sites_) {
+    for (Line& line : std::views::values(site.lines)) {
+      const auto spare = std::exchange(line.spare, std::nullopt);
+      if (spare && lacks_id() && name == errand_.site) *errand_.give->mutable_id() = *spare;
+    }
+  }
 }
 
 void Messenger::start_afresh(Instant now) {
   first_request_ = requests_ + 1;
+  if (errand_.give && !lacks_id()) spent_.insert(id_of(*errand_.give));
   unsettled_ = sites_.size();
   last_settled_ = kNever;
   for (Site& site : std::views::values(sites_)) {
@@ -103,6 +114,7 @@ void Messenger::hang_up() {
   message.mutable_order_request()->set_done(true);
   for (Site& site : std::views::values(sites_)) {
     for (Line& line : std::views::values(site.lines)) {
+      message.mutable_order_request()->set_audience(line.spare ? 1 : 0);
       if (line.channel) line.channel->send(message);
       drop(line);
     }
@@ -111,6 +123,7 @@ void Messenger::hang_up() {
 
 void Messenger::drop(Line& line) {
   line.channel.reset();
+  line.spare.reset();
   places_.erase(line.link);
   network_.close(std::exchange(line.link, {}));
 }
@@ -154,6 +167,12 @@ void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram)
   }
   line->heard = now;
   if (on_other && !message.has_order_report()) return on_other(now, *site, line->name, message);
+  if (const wire::OrderReport& report = message.order_report();
+      errand_.reserves_at && report.has_id()) {
+    const Id id = id_of(report.id().series(), report.id().number());
+    if (report.number() >= first_request_ && !spent_.contains(id)) line->spare = report.id();
+    return;
+  }
   const std::uint64_t least = line->report ? line->report->number() : first_request_;
   if (done() || message.order_report().number() < least) return;
   on_report(now, *site, *line, *message.mutable_order_report());
@@ -235,8 +254,15 @@ void Messenger::dial(Instant now, const std::string& site, const std::string& ad
 void Messenger::ask(const Site& site, Line& line) {
   wire::Envelope message;
   wire::OrderRequest& request = *message.mutable_order_request();
-  request.set_number(++requests_);
   request.set_digest(line.book.digest());
+  // By itself, since a relay answers it as the start of an order, and not as a reading.
+  if (errand_.reserves_at && !line.spare && &site == &sites_.at(*errand_.reserves_at)) {
+    request.set_number(++requests_);
+    request.set_audience(stable_hash(*errand_.reserves_at, 0) | 1);
+    line.channel->send(message);
+    request.clear_audience();
+  }
+  request.set_number(++requests_);
   if (errand_.history) request.set_history(line.history.digest());
   request.set_account(errand_.account && line.account.empty());
   if (errand_.lift) *request.mutable_lift() = *errand_.lift;

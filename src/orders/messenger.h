@@ -26,6 +26,8 @@ struct Errand {
   std::optional<Id> seeks;               // A reading ends once a relay knows of this order.
   std::string site;                      // Empty: all. A lift is offered to the others too.
   std::set<std::string> skips;           // Sites.
+  // A reading also fetches an id there, which saves that site's next order a round trip.
+  std::optional<std::string> reserves_at;
   bool history = false;
   bool account = false;  // As in OrderRequest.
   bool wait = false;     // Until every robot that the order is for obeys.
@@ -111,6 +113,7 @@ class Messenger final : public wire::Node {
     std::optional<wire::OrderReport> report;  // The latest on this errand.
     bool was_told = false;                    // Of the order or lift.
     bool has_taken = false;
+    std::optional<wire::OrderId> spare;  // That its relay keeps for this link, until any order.
   };
   struct Site {
     std::map<std::string, Line> lines;  // By address.
@@ -131,6 +134,7 @@ class Messenger final : public wire::Node {
     return errand_.lift ? !errand_.skips.contains(site) : concerns(site);
   }
   [[nodiscard]] bool lacks_id() const { return errand_.give && !errand_.give->has_id(); }
+  void use_spare_id();
   void start_afresh(Instant now);
   void dial(Instant now, const std::string& site, const std::string& address, Line& line);
   void ask(const Site& site, Line& line);
@@ -147,6 +151,7 @@ class Messenger final : public wire::Node {
   Instant last_settled_ = kNever;  // Of those that it visits.
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
+  std::set<Id> spent_;               // A relay that missed an order offers its id again.
   Instant began_;
   Instant next_round_ = kNever;
 };

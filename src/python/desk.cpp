@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "desk/console.h"
-#include "wire/plea.h"
 
 namespace leash::python {
 namespace {
@@ -61,18 +60,26 @@ class RunningDesk {
     return use([this](Instant, Desk&) { return running_->console.view(); });
   }
 
-  py::list queue(double timeout_s) {
-    use([](Instant now, Desk& desk) { desk.follow_queue(now); });
-    std::optional<std::vector<desk::Waiting>> found;
-    await(timeout_s, [&](const View&) {
-      found = use([this](Instant, Desk&) { return running_->console.queue(); });
-      return found.has_value();
+  desk::Listing listing() {
+    return use([this](Instant now, Desk& desk) {
+      desk.follow_queue(now);
+      return running_->console.queue();
     });
-    if (!found) raise_desk_error("the queue is not known, since some relay does not answer");
+  }
+
+  py::list queue(double timeout_s) {
+    desk::Listing found;
+    const auto is_known = [&] { return found.mute.empty() || !found.robots.empty(); };
+    await(timeout_s, [&](const View&) {
+      found = listing();
+      return is_known();
+    });
+    if (!is_known())
+      raise_desk_error("the queue is not known, with no answer from " + found.mute[0]);
     py::list list;
-    for (const auto& [robot, plea] : *found) {
-      list.append(py::dict("robot"_a = lenient_text(robot), "why"_a = lenient_text(describe(plea)),
-                           "waited_s"_a = plea.waited_s()));
+    for (const auto& [robot, why, waited_s] : found.robots) {
+      list.append(py::dict("robot"_a = lenient_text(robot), "why"_a = lenient_text(why),
+                           "waited_s"_a = waited_s));
     }
     return list;
   }
@@ -80,8 +87,8 @@ class RunningDesk {
   void watch(const std::string& robot, double timeout_s) {
     or_value_error(use([&](Instant now, Desk& desk) { return desk.watch(now, robot); }));
     const View seen =
-        await(timeout_s, [](const View& one) { return one.is_heard || one.is_unknown; });
-    if (seen.is_unknown) or_value_error<void>(fail("no relay hears a robot named {}", robot));
+        await(timeout_s, [](const View& one) { return one.is_heard || !one.mistake.empty(); });
+    if (!seen.mistake.empty()) or_value_error<void>(fail("{}", seen.mistake));
     if (!seen.is_heard) raise_desk_error(seen.obstacle);
   }
 
@@ -104,11 +111,11 @@ class RunningDesk {
     const Result<> begun = use([&](Instant now, Desk& desk) { return desk.take(now, taking); });
     if (!begun) raise_desk_error(begun.error().message);
     const View seen = await(timeout_s, [](const View& one) {
-      return one.confirmed || (one.phase != Phase::kTaking && one.phase != Phase::kDriving);
+      return one.confirmed || one.phase < Phase::kTaking || one.phase > Phase::kCutOff;
     });
     if (seen.phase == Phase::kDriving) return;
     if (seen.phase == Phase::kContested) raise_desk_error(seen.others.back() + " has taken it too");
-    raise_desk_error(seen.phase == Phase::kTaking
+    raise_desk_error(seen.phase == Phase::kTaking || seen.phase == Phase::kCutOff
                          ? "the robot has not confirmed the takeover, which stands: " +
                                (seen.news.empty() ? seen.obstacle : seen.news)
                          : seen.news);
@@ -199,6 +206,7 @@ void bind_desk(py::module_& module) {
            }),
            "key"_a, "relays"_a = py::tuple())
       .def("queue", &RunningDesk::queue, py::kw_only(), "timeout"_a = kDeskTimeoutS)
+      .def("mute_relays", [](RunningDesk& self) { return self.listing().mute; })
       .def("watch", &RunningDesk::watch, "robot"_a, py::kw_only(), "timeout"_a = kDeskTimeoutS)
       .def("picture", &RunningDesk::picture, py::kw_only(), "timeout"_a = kDeskTimeoutS)
       .def(

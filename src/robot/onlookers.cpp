@@ -11,7 +11,12 @@ namespace {
 constexpr Duration kGazeLasts = 1s;
 constexpr Duration kLookIsLoggedEach = 1min;
 // Every frame of a camera at 15 Hz, and every other at 30.
-constexpr Duration kDriversFrameGap = 55ms;
+constexpr Duration kQuickFrameGap = 55ms;
+// Half as many, which still show motion and follow a stick.
+constexpr Duration kEasyFrameGap = 120ms;
+// From a command's arrival until it drives, and what a camera's period adds to two gaps.
+constexpr Duration kCommandMargin = 40ms;
+constexpr Duration kLagRisesEachGaze = 2ms;
 constexpr Duration kStillGap = 150ms;
 constexpr Duration kStillIsLostAfter = 500ms;
 constexpr std::size_t kSightTaskBytes = 200;
@@ -25,13 +30,20 @@ wire::Envelope Onlookers::on_gaze(Instant now, const wire::Gaze& gaze) {
       onlookers_.try_emplace({gaze.by(), gaze.desk()}, Onlooker{now}).first->second;
   onlooker.heard = now;
   onlooker.seen = gaze.boot() == boot ? wire::to_instant(gaze.seen_us()) : Instant::min();
+  if (onlooker.seen > now - kGazeLasts)
+    onlooker.lag = std::min(onlooker.lag + kLagRisesEachGaze, now - onlooker.seen);
   if (onlooker.logged <= now - kLookIsLoggedEach) {
     onlooker.logged = now;
     pilot_.note_look(now, gaze.by());
   }
   if (gaze.takeover() != 0) taker_heard_ = now;
   const Driver& driver = pilot_.driver();
-  if (driver.is_person() && driver == Driver{gaze.by(), gaze.takeover()}) driver_heard_ = now;
+  if (driver.is_person() && driver == Driver{gaze.by(), gaze.takeover()}) {
+    driver_heard_ = now;
+    // So close that the lease outlasts the loss of one.
+    const Duration spare = pilot_.settings().limits.accept_within - kCommandMargin - onlooker.lag;
+    frame_gap_ = spare < 2 * kEasyFrameGap ? kQuickFrameGap : kEasyFrameGap;
+  }
 
   wire::Envelope answer;
   wire::Sight& sight = *answer.mutable_sight();
@@ -53,7 +65,7 @@ bool Onlookers::any(Instant now) const {
 
 bool Onlookers::wants_frame(Instant now, const RelayLink& relay, Instant captured) const {
   return pilot_.driver().is_person() && driver_heard_ >= now - kGazeLasts &&
-         captured - kDriversFrameGap >= frame_sent_ && !relay.courier.backed_up();
+         captured - frame_gap_ >= frame_sent_ && !relay.courier.backed_up();
 }
 
 void Onlookers::send_frame(Instant now, RelayLink& relay, const CameraFrame& frame) {

@@ -35,6 +35,9 @@ class Onlookers {
     Instant heard;
     Instant logged = Instant::min();
     Instant seen;  // The capture of its newest picture.
+    // The least time, lately, from a capture until the desk's word of it. A queue on the way adds
+    // little to that, so it cannot call for more frames.
+    Duration lag = 1s;
   };
 
   wire::Envelope begin_picture(Instant now, Instant captured, std::string_view jpeg);
@@ -46,6 +49,7 @@ class Onlookers {
   Instant sent_at_ = Instant::min();  // Of the last picture,
   Instant sent_ = Instant::min();     // and its capture.
   Instant frame_sent_ = Instant::min();
+  Duration frame_gap_{};
 };
 
 }  // namespace leash::robot

@@ -57,16 +57,17 @@ function headline() {
     looking: others ? `${view.robot} has been taken over by ${others}` : `Looking at ${view.robot}`,
     taking: `Taking ${view.robot} over`,
     driving: `You have ${view.robot}${view.confirmed ? '' : ', but too few relays have saved that'}`,
+    cut_off: `${view.robot} is still yours, but out of reach, so it stands`,
     contested: `${others} has taken ${view.robot} too, so it stands`,
     handing_back: `Handing ${view.robot} back`,
   }[view.phase];
 }
 
 // Its rows are kept, so that a click is not lost to a refresh.
-function showQueue(queue) {
-  $('no-queue').textContent = queue === null ? 'Not known: some relay does not answer.' : queue.length ? '' : 'None.';
+function showQueue({robots, mute}) {
+  $('no-queue').textContent = mute.length ? `Not known in full: no answer from ${mute.join(', ')}.` : robots.length ? '' : 'None.';
   const rows = new Map([...$('queue').children].map((row) => [row.firstChild.textContent, row]));
-  (queue ?? []).forEach(({robot, why, waited_s: waited}, place) => {
+  robots.forEach(({robot, why, waited_s: waited}, place) => {
     const row = rows.get(robot) ?? document.createElement('li');
     if (!rows.delete(robot)) {
       const onclick = () => send({do: 'watch', robot});
@@ -101,7 +102,7 @@ function show(next) {
   }
   showQueue(view.queue);
   $('taking').hidden = view.phase !== 'looking' && !contested;
-  $('hand-back').hidden = !['taking', 'driving'].includes(view.phase);
+  $('hand-back').hidden = !['taking', 'driving', 'cut_off'].includes(view.phase);
 }
 
 let attended = 0;

@@ -13,7 +13,6 @@
 #include "host/entropy.h"
 #include "ops/http.h"
 #include "web/assets.h"
-#include "wire/plea.h"
 
 namespace leash::desk {
 namespace {
@@ -61,12 +60,11 @@ Json json_of(const View& view) {
           {"top_m_s", view.top_m_s},     {"top_rad_s", view.top_rad_s}};
 }
 
-Json json_of(const std::optional<std::vector<Waiting>>& queue) {
-  if (!queue) return nullptr;
+Json json_of(const Listing& queue) {
   Json list = Json::array();
-  for (const auto& [robot, plea] : *queue)
-    list.push_back({{"robot", robot}, {"why", describe(plea)}, {"waited_s", plea.waited_s()}});
-  return list;
+  for (const auto& [robot, why, waited_s] : queue.robots)
+    list.push_back({{"robot", robot}, {"why", why}, {"waited_s", waited_s}});
+  return {{"robots", list}, {"mute", queue.mute}};
 }
 
 }  // namespace

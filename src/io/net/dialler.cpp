@@ -135,6 +135,7 @@ void Dialler::note_failure(const Dial& dial) {
   }
   failures.silent = 0;
   if (++failures.unwelcome < kRefusalsToReport) return;
+  ++endpoint_.stats.unwelcome;
   endpoint_.warnings.say(
       endpoint_.now(),
       fmt::format("relay {} at {} answers, but does not accept the key of {}: it is wrong, revoked "

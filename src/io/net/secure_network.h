@@ -42,6 +42,7 @@ struct NetworkStats {
   std::uint64_t bytes_out = 0;
   std::uint64_t handshakes = 0;          // Those that became links.
   std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
+  std::uint64_t unwelcome = 0;           // Times that a relay has kept refusing this node's key.
   std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
   std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
   std::uint64_t shed_packets = 0;        // That found no time: mostly hellos and pieces of frames.

@@ -14,6 +14,7 @@ struct PersonGroup {
   NodeRange nodes;
   NodeRange target;
   std::optional<Duration> lasts;  // Then each hands the robot back.
+  std::string site;               // The customer whose key each has, if any.
   bool from_others = false;
   double m_s = -0.3;  // What each asks for, with every picture.
   double rad_s = 0;

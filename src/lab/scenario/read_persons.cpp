@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "lab/scenario/keys.h"
 
 namespace leash::lab {
@@ -18,6 +20,12 @@ PersonGroup read_person_group(config::Table& table, const Scenario& scenario) {
   }
   if (table.has("for_s")) group.lasts = table.duration("for_s", {}, kRunSeconds);
   group.from_others = table.boolean("from_others", false);
+  group.site = table.text("site", "");
+  const auto is_it = [&](const Place& place) {
+    return place.is_customer && place.name == group.site;
+  };
+  if (!group.site.empty() && std::ranges::none_of(scenario.places, is_it))
+    table.refuse("site", "must be a place that has robots and no relays");
   group.m_s = table.number("v", group.m_s, {-100, 100});
   group.rad_s = table.number("w", group.rad_s, {-100, 100});
   group.delay = table.duration("delay_ms", {}, kDelayMs);

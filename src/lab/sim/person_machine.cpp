@@ -7,10 +7,11 @@ namespace leash::sim {
 void PersonMachine::boot() {
   const lab::Scenario& scenario = shard_.scenario;
   const wire::Identity robot = scenario.identity(robot_index_);
-  // At a customer's robot, it has the vendor's key.
+  // At a customer's robot, it has the vendor's key unless it has that customer's.
   orders::Seeds seeds;
   for (const NodeIndex relay : scenario.first_relays(robot_index_))
-    seeds[robot.site.empty() ? "" : wire::kEstate].push_back(scenario.nodes[relay].name);
+    seeds[robot.site.empty() || !group_.site.empty() ? "" : wire::kEstate].push_back(
+        scenario.nodes[relay].name);
   drive(desk_.emplace(node_.name, seeds, port_, random_(), [this] { return WallTime(time()); }));
   desk_->on_picture = [this] {
     desk_->drive(now(), desk_->picture()->serial, group_.m_s, group_.rad_s);
@@ -52,7 +53,7 @@ void PersonMachine::think() {
         desk_->take(now(), {.from_others = true})) {
       record(kTakesFromOthers);
     }
-  } else if (!wants_it && view.phase == Phase::kDriving) {
+  } else if (!wants_it && (view.phase == Phase::kDriving || view.phase == Phase::kCutOff)) {
     record(kHandsBack);
     or_throw(desk_->hand_back(now()));
   }

@@ -238,6 +238,8 @@ class Desk:
     def __init__(self, key: str | os.PathLike[str], relays: Sequence[str] = ()) -> None: ...
     def queue(self, *, timeout: float = 5.0) -> list[dict[str, Any]]:
         """The `robot`, `why` and `waited_s` of each that waits for a person, the longest first."""
+    def mute_relays(self) -> list[str]:
+        """Those that do not answer. The queue has their robots only as they last were."""
     def watch(self, robot: str, *, timeout: float = 5.0) -> None:
         """Turns to that robot."""
     def picture(self, *, timeout: float = 5.0) -> Picture:

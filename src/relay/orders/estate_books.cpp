@@ -96,11 +96,15 @@ Result<> EstateBooks::admit(Instant now, const std::string& site, const wire::Or
 
 Result<> EstateBooks::admit(Instant now, const std::string& site,
                             const wire::History::Entry& lift) {
-  TRY(check_owner(site, lift.order()));
-  const orders::Book& book = find(site).book;
+  const orders::Book& book = find(site_of(lift.order())).book;
   const orders::Id id = orders::id_of(lift.order());
   if (book.is_lifted(id)) return {};
-  if (book.find(id) == nullptr) TRY(check_room_for_ids(site, book));
+  // Whoever may take a robot over may take it from the other side's desk.
+  const wire::Order* known = book.find(id);
+  const bool is_shared = known != nullptr && known->takeover_um_s() > 0 &&
+                         (site == wire::kEstate || known->robots().site() == site);
+  if (!is_shared) TRY(check_owner(site, lift.order()));
+  if (known == nullptr) TRY(check_room_for_ids(site, book));
   return pay_for_change(now, site);
 }
 

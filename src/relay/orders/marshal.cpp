@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/random.h"
+
 namespace leash::relay {
 namespace {
 
@@ -39,6 +41,17 @@ bool reaches(const std::string& givers_site, const wire::Order& order, const std
   const std::string& chosen = order.robots().site();
   return Marshal::commands(givers_site, site) &&
          (givers_site != wire::kEstate || chosen.empty() || chosen == site);
+}
+
+// A takeover matters at once only to its robot. All others hear of it at their usual pace, or a
+// hundred people's orders would each send the whole book to every node.
+std::uint64_t urgent_orders(const orders::Book& book, const std::string& name) {
+  std::uint64_t digest = 0;
+  for (const wire::Order& order : book.orders()) {
+    if (order.takeover_um_s() == 0 || std::ranges::count(order.robots().names(), name) > 0)
+      digest += Random(static_cast<std::uint64_t>(orders::id_of(order)))();
+  }
+  return digest;
 }
 
 }  // namespace
@@ -142,7 +155,10 @@ void Marshal::follow(Instant now) {
 
 void Marshal::serve_all(Instant now, bool hurry) {
   const auto serve = [&](const Gazette& its, auto& link) {
-    if (hurry) link.orders.feed.hurry();
+    if (hurry) {
+      const std::uint64_t urgent = urgent_orders(its.book(), link.name);
+      if (std::exchange(link.orders.hurried_for, urgent) != urgent) link.orders.feed.hurry();
+    }
     its.serve(now, link.orders, link.channel, link.courier);
   };
   for (RobotLink& robot : fleet_.robots()) serve(gazette(now, robot.site), robot);
@@ -294,8 +310,9 @@ void Marshal::describe(Instant now, const RobotLink& robot, RobotView& seen) con
     }
     if (!orders::holds(order) || !own.held) continue;
     seen.held_by = orders::id_text(order);
-    // A robot that lacks the order only knows that no plans come.
-    if (seen.motion != wire::WAITING) continue;
+    // A robot that lacks the order only knows that no plans come. One that a person has wants none.
+    const bool is_taken = seen.motion == wire::PARKED && !seen.held && order.takeover_um_s() > 0;
+    if (seen.motion != wire::WAITING && !is_taken) continue;
     seen.motion = wire::PARKED;
     seen.held = now - arrived;
   }

@@ -21,6 +21,7 @@ struct OrderParty {
   std::uint64_t edition_sent = 0;
   orders::Book foreign_lifts;  // Its own, under a seal that this relay cannot check.
   Feed feed;
+  std::uint64_t hurried_for = 0;  // A digest of the orders that it could not wait for.
 };
 
 struct RobotOrders : OrderParty {

@@ -38,26 +38,36 @@ GazeReport::Finding look_for(Instant now, const Parts& parts, const Seat& seat,
   return robot->attached() ? GazeReport::PASSED_ON : GazeReport::STANDBY;
 }
 
-void tell_queue(Instant now, const Parts& parts, Seat& seat) {
+void tell_queue(Instant now, Parts& parts, Seat& seat, const wire::Gaze& gaze) {
   if (!parts.marshal.steers(seat.site)) return;
-  std::vector<const RobotLink*> waiting;
+  std::vector<GazeReport::Waiting> waiting;
+  const auto add = [&](const std::string& name, Instant heard, const wire::Plea& plea) {
+    GazeReport::Waiting& entry = waiting.emplace_back();
+    entry.set_robot(name);
+    *entry.mutable_plea() = plea;
+    if (now - heard > kRobotIsSilentAfter) entry.set_silent_s((now - heard) / 1s);
+  };
   for (const RobotLink& robot : parts.fleet.robots()) {
-    if (Marshal::commands(seat.site, robot.site) &&
-        look_for(now, parts, seat, &robot) == GazeReport::PASSED_ON &&
-        !robot.last().has_sign_off() && robot.telemetry() != nullptr &&
-        robot.telemetry()->has_plea()) {
-      waiting.push_back(&robot);
-    }
+    if (robot.plea() != nullptr && find_robot(parts, seat, robot.name) == &robot)
+      add(robot.name, robot.heard(), *robot.plea());
   }
-  std::ranges::stable_sort(waiting, std::greater(),
-                           [](auto* robot) { return robot->telemetry()->plea().waited_s(); });
+  for (const auto& [name, robot] : parts.fleet.stranded()) {
+    if (Marshal::commands(seat.site, robot.site)) add(name, robot.heard, robot.plea);
+  }
+  // Silent robots must not crowd out those that a person can help.
+  std::ranges::stable_sort(waiting, std::greater(), [](const auto& one) {
+    return std::pair(one.silent_s() == 0, one.plea().waited_s());
+  });
   waiting.resize(std::min(waiting.size(), kMostQueued));
   wire::Envelope answer;
   GazeReport& report = *answer.mutable_gaze_report();
-  for (const RobotLink* robot : waiting) {
-    GazeReport::Waiting& entry = *report.add_queue();
-    entry.set_robot(robot->name);
-    *entry.mutable_plea() = robot->telemetry()->plea();
+  report.mutable_queue()->Add(waiting.begin(), waiting.end());
+  for (const std::string& name : gaze.missed()) {
+    const RobotLink* robot = find_robot(parts, seat, name);
+    if (look_for(now, parts, seat, robot) == GazeReport::PASSED_ON &&
+        robot->telemetry() != nullptr && robot->plea() == nullptr) {
+      report.add_queue()->set_robot(name);
+    }
   }
   seat.channel.send(answer);
 }
@@ -104,7 +114,7 @@ bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& mes
   // Whatever a desk sends goes on over the robot's radio.
   if (message.ByteSizeLong() > wire::kMaxDatagramBytes) return false;
   if (message.has_gaze()) {
-    message.gaze().robot().empty() ? tell_queue(now, parts, seat)
+    message.gaze().robot().empty() ? tell_queue(now, parts, seat, message.gaze())
                                    : pass_on_gaze(now, parts, seat, message);
   } else if (message.has_plan()) {
     pass_on_plan(now, parts, seat, message);
@@ -115,12 +125,13 @@ bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& mes
   return true;
 }
 
-void show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message) {
-  if (seat.watched != from.name || seat.watched_at < now - kWatchLasts) return;
+bool show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message) {
+  if (seat.watched != from.name || seat.watched_at < now - kWatchLasts) return false;
   // A newer picture will come before the line has room for this one.
-  if (message.sight().has_picture() && seat.courier.backed_up()) return;
+  if (message.sight().has_picture() && seat.courier.backed_up()) return true;
   message.mutable_sight()->set_robot(from.name);
   seat.courier.send(now, seat.channel, message, now + kPictureIsUselessAfter);
+  return true;
 }
 
 }  // namespace leash::relay

@@ -20,7 +20,7 @@ struct Seat {
 
 // False if it is no message of a desk.
 bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& message);
-// Passes a Sight on, if it is for that desk.
-void show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message);
+// Passes a Sight on, if it is for that desk. False if it is not.
+bool show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message);
 
 }  // namespace leash::relay

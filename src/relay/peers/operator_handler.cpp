@@ -43,10 +43,28 @@ wire::Channel* OperatorHandler::channel(LinkId link) {
   return found == callers_.end() ? nullptr : &found->second.channel;
 }
 
-void OperatorHandler::sweep(Instant now) {
-  for (auto& [link, caller] : callers_) {
-    if (caller.courier.busy()) caller.courier.on_timer(now, caller.channel);
+void OperatorHandler::on_sight(Instant now, RobotLink& from, wire::Envelope& message) {
+  bool is_shown = false;
+  for (Caller& caller : std::views::values(callers_)) {
+    if (!show_sight(now, caller, from, message)) continue;
+    is_shown = true;
+    next_timer_ = std::min(next_timer_, caller.courier.next_timer());
   }
+  if (message.sight().has_picture() && from.attached())
+    Airtime::on_picture(now, from, message.sight().picture().jpeg().size(), is_shown);
+}
+
+void OperatorHandler::on_timer(Instant now) {
+  next_timer_ = kNever;
+  for (Caller& caller : std::views::values(callers_)) {
+    if (!caller.courier.busy()) continue;
+    caller.courier.on_timer(now, caller.channel);
+    next_timer_ = std::min(next_timer_, caller.courier.next_timer());
+  }
+}
+
+void OperatorHandler::sweep(Instant now) {
+  on_timer(now);
   std::erase_if(callers_, [&](const auto& entry) {
     const bool silent = entry.second.heard < now - kForgetPeerAfter;
     if (silent) network_.close(entry.first);
@@ -58,11 +76,14 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
   Caller& caller = callers_.at(link);
   if (message.has_receipt()) {
     caller.courier.on_receipt(now, caller.channel, message.receipt());
+    next_timer_ = std::min(next_timer_, caller.courier.next_timer());
     return true;
   }
   if (!message.has_order_request()) return on_desks_message(now, parts_, caller, message);
   wire::OrderRequest& request = *message.mutable_order_request();
   caller.heard = request.done() ? Instant::min() : now;
+  // With an audience, it says that it has not used the id that was kept for it.
+  if (request.done() && request.audience() != 0) set_reserved_aside(caller, {});
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
 

@@ -19,9 +19,10 @@ class OperatorHandler {
   [[nodiscard]] wire::Channel* channel(LinkId link);
   // False if it is no message of an operator.
   bool on_message(Instant now, LinkId link, wire::Envelope& message);
-  void on_sight(Instant now, const RobotLink& from, wire::Envelope& message) {
-    for (auto& [link, caller] : callers_) show_sight(now, caller, from, message);
-  }
+  void on_sight(Instant now, RobotLink& from, wire::Envelope& message);
+  // Paces pictures and large answers.
+  void on_timer(Instant now);
+  [[nodiscard]] Instant next_timer() const { return next_timer_; }
   void sweep(Instant now);
   void set_region(std::vector<std::string> sites, std::set<std::string> revoked_operators) {
     region_ = std::move(sites);
@@ -59,6 +60,7 @@ class OperatorHandler {
   Parts& parts_;
   wire::Network& network_;
   Random random_;
+  Instant next_timer_ = kNever;
   std::vector<std::string> region_;
   std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;

@@ -22,6 +22,7 @@ struct OnAir {
   double frame_s = 0;               // The air that a frame and its answers take.
   Resource* line = nullptr;         // Likewise never null.
   double line_mbit = 0;             // That a frame puts on the line, in the mean.
+  double pictures_bytes_s = 0;      // For people, lately.
   double duty = 1;                  // The share of the time for which both let it drive.
   double calls_each_s = INFINITY;   // That its parts of them carry.
   bool line_is_full = false;

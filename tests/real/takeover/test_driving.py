@@ -1,4 +1,6 @@
 """leash.Desk, with real relays and robots. tests/sim/persons_test.cpp has the storms."""
+import signal
+
 import pytest
 
 from rig import now, wait_for
@@ -168,3 +170,31 @@ def test_a_command_for_an_old_picture_moves_nothing(site, open_desk):
     with promise():
         assert robot.metres(start) == 0
     assert reverses(desk, robot)
+
+
+def test_a_driver_whose_key_is_revoked_is_cut_off_and_the_robot_stands(site, open_desk):
+    serve(site)
+    robot = site.robot()
+    desk = open_desk(site, robot)
+    desk.take(why="a test", timeout=30)
+    assert reverses(desk, robot)
+    picture = desk.picture(timeout=30)
+    site.keys("revoke", "ana")
+    site.relays[0].send_signal(signal.SIGHUP)
+    assert wait_for(lambda: desk.drive(picture, -1, 0) and desk.state()["phase"] == "cut_off", 30)
+    assert desk.state()["obstacle"] and comes_to_rest(robot) and stand(robot)
+
+
+def test_the_log_blames_nothing_when_a_person_lets_go(site, open_desk):
+    serve(site)
+    robot = site.robot(task="")
+    desk = open_desk(site, robot)
+    desk.take(why="a test", timeout=30)
+    assert reverses(desk, robot)
+    since = now()
+    assert wait_for(lambda: desk.drive(desk.picture(timeout=30), 0, 0) and now() > since + 2, 30)
+    assert robot.exit() == 0
+    last = [row["time"] for row in robot.logged() if row["person"]][-1]
+    assert "ana had let go of the controls" in site.leash("log", "at", robot.log, last).stdout
+    shown = site.leash("log", "show", robot.log).stdout
+    assert "no answer yet" not in shown[shown.rindex("person"):], shown

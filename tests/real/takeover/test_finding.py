@@ -1,10 +1,13 @@
 """Robots that wait for a person. tests/robot/plight_test.cpp has the rules."""
 import json
+import re
 
 import pytest
 
 from rig import get, isolate, now, wait_for
+from rig.office import Office
 from rig.orders import kill, serve, stand
+from rig.robot import Robot
 from rig.ros import RosRobot
 
 SPINS = "camera = lambda captured: robot.add_frame(captured, jpeg, [3, 4, 0, v, w, number])"
@@ -49,6 +52,7 @@ def test_stuck_asking_and_abandoned_robots_queue_by_their_waits(site, open_desk)
         bob.take(why="a test", timeout=30)
         assert wait_for(lambda: bob.picture(timeout=30) and asks.name not in whys(desk), 30)
     assert wait_for(lambda: "left standing: bob" in whys(desk).get(asks.name, ""), 30)
+    assert wait_for(lambda: re.search("^Robots .* 1 held", site.status().stdout, re.MULTILINE), 30)
     desk.take(why="to end it", from_others=True, timeout=30)
     desk.hand_back(timeout=30)
     assert wait_for(lambda: list(whys(desk)) == [spins.name], 30)
@@ -77,6 +81,35 @@ def test_a_queue_is_not_called_empty_while_a_relay_does_not_answer(make_site, le
     kill(site.relays[1])
     with pytest.raises(leash.DeskError, match="not known"):
         wait_for(lambda: desk.queue(timeout=0), 30)
+
+
+def test_a_robot_that_falls_silent_stays_in_the_queue_until_it_is_back(site, open_desk, leash):
+    robot = site.robot(task="")
+    robot.do("robot.ask_for_help('battery low')")
+    with open_desk(site, robot) as desk:
+        assert wait_for(lambda: whys(desk), 30)
+    robot.kill()
+    desk = leash.Desk(site.folder / "ana.key", site.dialled)
+
+    def unheard_s():
+        found = re.fullmatch(r"asks for help: battery low(?: \(unheard for (\d+) s\))?",
+                             whys(desk)[robot.name])
+        return int(found[1] or 0)
+    assert wait_for(lambda: unheard_s() > 6, 30)  # The relay has forgotten its link by then.
+    site.robots.append(Robot(site, robot.name, 1, "", "", ()))
+    assert wait_for(lambda: whys(desk) == {}, 30)
+
+
+def test_a_site_that_is_cut_off_is_named_and_its_robots_stay_in_the_queue(make_site, leash):
+    office = Office(make_site, leeds=1, york=1)
+    for name in "leeds", "york":
+        office[name].robot(task="").do("robot.ask_for_help('door shut')")
+    desk = leash.Desk(office.hub.folder / "desk.key")
+    assert wait_for(lambda: len(whys(desk)) == 2 and desk.mute_relays() == [], 30)
+    office.cut("york")
+    assert wait_for(lambda: "unheard for" in whys(desk)["york/robot-1"], 30)
+    assert [name.split("/")[0] for name in desk.mute_relays()] == ["york"]
+    assert whys(desk)["leeds/robot-1"] == "asks for help: door shut"
 
 
 def test_a_ros_node_can_ask_for_help(make_site, leash):

@@ -68,6 +68,7 @@ constexpr double kLeftForRetries = 0.3;
 // Of what a link of unknown rate can carry, about this share is booked.
 constexpr double kBookedOfUnnamed = 0.85;
 constexpr double kLeastShare = 0.02;
+constexpr double kPicturesFadeS = 1;
 constexpr int kSweepsInLacking = 30;
 
 // Of a request. The goal image crosses the radio once, and the line each time.
@@ -231,6 +232,11 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
                          std::clamp(kBearableShare * stride_s, kLeastBearableS, kMostBearableS)));
 }
 
+void Airtime::on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown) {
+  robot.air.pictures_bytes_s += static_cast<double>(bytes) / kPicturesFadeS;
+  if (is_shown) robot.air.line->on_sent(now, 8e-6 * static_cast<double>(bytes));
+}
+
 void Airtime::on_offer(const ServerLink& server) {
   if (!server.beyond_line()) return;
   const double bearable_s = std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
@@ -254,12 +260,18 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     if (cell->air.jammed()) cell->jammed = now;
     cell->heartbeats = 0;
   }
+  const double kept =
+      std::exp(-to_seconds(now - std::min(now, std::exchange(swept_, now))) / kPicturesFadeS);
+  pictures_mbit_s_ = 0;
   std::unordered_map<const RadioCell*, std::vector<Want>> wants;
   for (RobotLink& robot : fleet.robots()) {
     if (!robot.attached()) continue;
     OnAir& air = robot.air;
     RadioCell& cell = *air.cell;
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
+    air.pictures_bytes_s = air.pictures_bytes_s < 1 ? 0 : kept * air.pictures_bytes_s;
+    cell.heartbeats += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
+    pictures_mbit_s_ += 8e-6 * air.pictures_bytes_s;
     if (robot.wanting(now)) ++cell.robots_wanting;
     excuse_jam(robot);
     air.lift_ration();
@@ -343,7 +355,7 @@ std::optional<double> Airtime::line_mbit_s() const {
 }
 
 void Airtime::reset() {
-  line_.reset(0);
+  line_.reset(pictures_mbit_s_);
   for (const auto& [name, cell] : cells_) cell->air.reset(cell->heartbeats);
 }
 

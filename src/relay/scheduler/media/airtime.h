@@ -46,7 +46,7 @@ struct RadioCell {
   // As of the last sweep.
   Instant jammed = Instant::min();  // When it last was.
   int robots_wanting = 0;
-  double heartbeats = 0;  // Their air.
+  double heartbeats = 0;  // Their air, and that of pictures for people.
   double wanted = 0;      // The air that they would use, with the slots that they could have.
   std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
   Lack lack;
@@ -56,6 +56,8 @@ class Airtime {
  public:
   void on_heartbeat(Instant now, RobotLink& robot);
   static void on_frame(Instant now, RobotLink& robot, bool read_late = false);
+  // A person's pictures come before all turns. The desk is taken to be beyond the line.
+  static void on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown);
   void on_offer(const ServerLink& server);
   void on_answer(const RobotLink& robot, const Job& job);
   // Corrects each cell's capacity, and divides it among its robots by weight.
@@ -90,6 +92,8 @@ class Airtime {
   std::map<std::pair<std::string, std::string>, std::shared_ptr<RadioCell>> cells_;
   Resource line_;  // In Mbit/s.
   Lack line_lack_;
+  double pictures_mbit_s_ = 0;
+  Instant swept_;
   double far_frame_mbit_ = 0;
   FadingMean<> far_share_;  // Of the calls.
 };
