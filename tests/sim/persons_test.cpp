@@ -87,6 +87,47 @@ TEST(Persons, DriveOverAQuarterSecondsRoundTripAndNotOverHalfASecond) {
   EXPECT_EQ(mean_m_s(250), 0);
 }
 
+TEST(Persons, TakeARobotInOneRoundTrip) {
+  const Rescue run(rescue(person("ana", "at_s = 5\ndelay_ms = 125"), 3));
+  EXPECT_LT(run.first(Event::kConfirmed) - run.first(Event::kTakes), 450ms);
+}
+
+TEST(Persons, GetEveryFrameOnlyWhereTheLeaseIsShort) {
+  const auto each_s = [](int delay_ms) {
+    const Rescue run(rescue(person("ana", fmt::format("at_s = 5\ndelay_ms = {}", delay_ms))));
+    EXPECT_NEAR(run.mean_m_s(12s, 30s), -0.3, 0.003);
+    const auto commands = run.records().read("pickers:0").value().commands;
+    return std::ranges::count_if(commands,
+                                 [](auto& one) { return one.at >= 12s && one.at < 30s; }) /
+           18.0;
+  };
+  EXPECT_NEAR(each_s(30), 7.5, 0.5);
+  EXPECT_NEAR(each_s(190), 15, 0.5);
+}
+
+constexpr std::string_view kShops = R"(
+  warmup_s = 0
+  duration_s = 30
+  places = [{name = "zone"}, {name = "c1", relays = 0}, {name = "c2", relays = 0}]
+  paths = [{between = ["c1", "zone"], round_trip_ms = 20}, {between = ["c2", "zone"], round_trip_ms = 20}]
+  robots = [{name = "pickers", place = "c1", count = 2, trip_m = [99]}, {name = "tugs", place = "c2", count = 1}]
+  servers = [{place = "zone", count = 6, median_ms = 60}]
+)";
+
+TEST(Persons, OfACustomerAndOfTheVendorTakeARobotFromEachOtherAtHubs) {
+  const std::string customer = "place = 'c1'\nsite = 'c1'\n";
+  const std::string vendor = "place = 'zone'\n";
+  for (const auto& [first, second] : {std::pair(customer, vendor), std::pair(vendor, customer)}) {
+    const Rescue run(std::string(kShops) + person("ana", first + "at_s = 4") +
+                     person("bob", second + "at_s = 10\nfor_s = 8\nv = 0.1\nfrom_others = true") +
+                     person("eve", "at_s = 2\nplace = 'c2'\nsite = 'c2'\nfrom_others = true"));
+    EXPECT_THAT(run.drivers(), ElementsAre("", "ana:0", "bob:0", ""));
+    EXPECT_NEAR(run.mean_m_s(6s, 10s), -0.3, 0.005);
+    EXPECT_NEAR(run.mean_m_s(12s, 18s), 0.1, 0.005);
+    EXPECT_GT(run.mean_m_s(22s, 30s), 0.5);
+  }
+}
+
 TEST(Persons, LeaveARobotStandingWhileTheirDeskIsSilent) {
   for (const char* kind : {"pause", "cut", "kill"}) {
     SCOPED_TRACE(kind);
@@ -122,8 +163,9 @@ TEST(Persons, WaitForOneAnotherUnlessTheyTakeTheRobotAway) {
 TEST(Persons, WhoTakeARobotAtOnceLeaveItStandingUntilOneTakesItFromTheOther) {
   const Rescue run(rescue(person("ana", "at_s = 5\ndelay_ms = 20") +
                           person("bob", "at_s = 5\nfor_s = 10\nv = 0.1\ndelay_ms = 20")));
-  // Bob takes it in order to hand it back, and Ana, who still wants it, then takes it anew.
-  EXPECT_THAT(run.drivers(), ElementsAre("", "bob:0", "", "ana:0"));
+  // Bob takes it in order to hand it back, and Ana, who still wants it, then takes it anew. She is
+  // quicker than the model's first plan.
+  EXPECT_THAT(run.drivers(), ElementsAre("", "bob:0", "ana:0"));
   EXPECT_EQ(run.mean_m_s(7s, 15s), 0);
   EXPECT_GT(run.first(Event::kHandsBack), run.first(Event::kTakesFromOthers));
   EXPECT_NEAR(run.mean_m_s(17s, 30s), -0.3, 0.005);

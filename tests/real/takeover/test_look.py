@@ -66,7 +66,8 @@ def test_what_cannot_be_seen_is_refused_in_plain_words(make_site):
     assert wait_for(lambda: refused(2, "no relay hears a robot named robot-9", "robot-9"), 30)
     assert refused(2, "is no robot's name", "robot 1")
     assert refused(2, "issue one with --role operator", robot.name, key="robot-1.key")
-    assert refused(5, "key", robot.name, "--timeout", 2, key=other.folder / "eve.key")
+    assert refused(2, "does not accept the key of eve", robot.name, "--timeout", 60,
+                   key=other.folder / "eve.key")
     assert wait_for(lambda: refused(5, "camera", blind.name, "--timeout", 1), 30)
     robot.kill()
     assert wait_for(lambda: refused(5, "has been silent", robot.name, "--timeout", 1), 30)
