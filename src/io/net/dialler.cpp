@@ -49,7 +49,12 @@ void Dialler::try_again(LinkId link) {
   std::vector<Address> addresses = endpoint_.look_up(dial.target, kAddressesLast);
   if (addresses.empty()) return dial.retry.set(endpoint_.now() + kLeastPatience);
   std::sort(addresses.begin(), addresses.end());  // A name server may give a new order each time.
+  const std::size_t own = addresses.size();
+  if (relays_met_.contains(dial.target)) {
+    std::ranges::copy(endpoint_.names.twins_of(addresses.front()), std::back_inserter(addresses));
+  }
   const std::size_t turn = dial.attempts++ % addresses.size();
+  dial.at_twin = turn >= own;
   if (turn == 0) dial.patience.lengthen();
   dial.retry.set(endpoint_.now() + dial.wait());
   Address& address = addresses[turn];
@@ -83,6 +88,10 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   Dial& dial = dials_.at(link->second);
   std::string answer;
   if (dial.dtls->take_reply(reply, answer)) {
+    if (!is_intended_relay(dial)) {
+      release_address(dial);
+      return {};
+    }
     dial.awaited = PacketKind::kOther;
     dial.retry.cancel();
     failures_.erase(dial.way);
@@ -104,6 +113,13 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
   dial.sent = endpoint_.now();
   endpoint_.send(from.expedited_if(dial.expedited), answer);
   return {};
+}
+
+bool Dialler::is_intended_relay(const Dial& dial) {
+  if (dial.at_twin) return relays_met_[dial.target] == dial.dtls->relay_name();
+  if (relays_met_.size() >= kMaxRememberedTargets) relays_met_.clear();
+  if (endpoint_.socket.interfaces().size() > 1) relays_met_[dial.target] = dial.dtls->relay_name();
+  return true;
 }
 
 // A translation of addresses lasts while its flow has packets, even if it leads to a relay that has

@@ -14,7 +14,8 @@ class Dialler {
  public:
   explicit Dialler(Endpoint& endpoint) : endpoint_(endpoint) {}
 
-  // The addresses of a name take turns.
+  // The addresses of a name take turns. One interface may have only IPv4 and another only IPv6. So
+  // once a relay has been met at an address, that relay is also sought at the address's twins.
   void dial(LinkId link, const std::string& site, const std::string& address,
             std::size_t interface);
   // Shakes hands anew for a link that is up, beside its session.
@@ -43,7 +44,8 @@ class Dialler {
     Backoff patience{kLeastPatience, 1s};
     bool replies_are_late = false;  // One has come for an attempt that had all of its patience.
     std::size_t attempts = 0;
-    bool expedited = false;  // This attempt.
+    bool expedited = false;  // Both of this attempt.
+    bool at_twin = false;
     std::optional<Address> address;
     std::unique_ptr<Dtls> dtls;
     PacketKind awaited = PacketKind::kOther;
@@ -62,6 +64,7 @@ class Dialler {
   };
 
   Outlet choose_outlet(Dial& dial);
+  bool is_intended_relay(const Dial& dial);
   void note_failure(const Dial& dial);
   bool take_address(const Address& address, LinkId link);
   void release_address(Dial& dial);
@@ -72,7 +75,8 @@ class Dialler {
   // One handshake at a time has an address: a second would get the first's replies.
   std::map<Address, LinkId> by_address_;
   std::map<Address, LinkId> next_in_line_;
-  std::map<std::string, Failures> failures_;  // By way.
+  std::map<std::string, std::string> relays_met_;  // Their names, by target.
+  std::map<std::string, Failures> failures_;       // By way.
 };
 
 }  // namespace leash::io

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/net/lookup.h"
+#include "io/net/socket_address.h"
 
 namespace leash::io {
 namespace {
@@ -72,6 +73,18 @@ Names::Found Names::find(const std::string& target, Duration max_age) {
     found.trouble = fmt::format("looking up \"{}\" is slow; check the name servers", target);
   }
   return found;
+}
+
+std::set<Address> Names::twins_of(const Address& address) const {
+  const std::lock_guard lock(state_->mutex);
+  std::set<Address> twins;
+  for (const auto& [host, name] : state_->names) {
+    if (std::ranges::count(name.found.addresses, address) == 0) continue;
+    for (const Address& other : name.found.addresses) {
+      if (is_ipv4(other) != is_ipv4(address)) twins.insert(other);
+    }
+  }
+  return twins;
 }
 
 void Names::await_first_answers(Duration limit) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ class Names {
   // Takes "host:port", and never waits. Starts a look-up unless one is under way, or the last began
   // within `max_age`. One that failed is repeated within a few seconds anyway.
   Found find(const std::string& target, Duration max_age);
+  // The addresses in the other IP version of each name that has this one.
+  [[nodiscard]] std::set<Address> twins_of(const Address& address) const;
   // Waits until each name that find() has been given has had one look-up, but at most for `limit`.
   void await_first_answers(Duration limit);
 

@@ -116,6 +116,32 @@ def test_an_interface_may_come_late_and_be_made_anew(make_site):
     assert wait_for(lambda: carries_frames("wifi"), 30)
 
 
+def test_one_interface_may_have_only_ipv4_and_the_other_only_ipv6(make_site):
+    isolate(mounts=True)
+    vehicle = Vehicle(make_site, interfaces=["wifi"])
+    site = vehicle.site
+    vehicle.addresses, vehicle.at_once = IPV6, ["nodad"]
+    run("ip", "address", "add", IPV6["relay"], "dev", "lo", "nodad")
+    vehicle.plug("cell")
+    run("sysctl", "-w", "net.ipv4.conf.cell.arp_ignore=8")
+    hosts = "".join(f"{addresses['relay']} relay.test\n" for addresses in (IPV4, IPV6))
+    run("mount", "--bind", site.write("hosts", hosts), "/etc/hosts")
+    site.relays[0].kill()
+    site.relays[0].wait()
+    site.dialled = [site.addresses[0].replace(IPV4["relay"], "relay.test")]
+    site.write("relay-0.toml", 'name = "relay-0"\nkeyring = "keyring.toml"\n'
+                               f'address = "{site.dialled[0]}"\nhttp = "{site.addresses[0]}"\n')
+    site.start_relay()
+    robot, stalls = vehicle.robot(), Stalls()
+    assert wait_for(lambda: carries_frames("wifi") and bytes_from("cell") > 40_000, 30)
+    began, moves = now(), robot.said().count("attached to")
+    for silent, other in ("wifi", "cell"), ("cell", "wifi"):
+        silence(silent)
+        assert wait_for(lambda: carries_frames(other), 30)
+        robot.drives()
+    assert robot.said().count("attached to") == moves or stalls.any(began, now())
+
+
 def test_status_names_a_radio_that_hears_but_cannot_send(make_site):
     vehicle = Vehicle(make_site)
     robot = vehicle.robot()
