@@ -19,7 +19,7 @@ One site out of reach also made `model` change nothing, even with `--force`. If 
 | --- | --- |
 | Remember settled sites, and back off for each site | A sketch took 1.9 s and 21 to 28 MB, with five cores. Its back-off also slows the retries to a single site on a lossy path. |
 | **Remember settled sites, and space the rounds by the number that are left** | Chosen. A round takes 1 ms for each such site, from 50 to 400 ms. Up to 50 sites are asked as often as before, and no site needs a timer. |
-| A digest in place of the region's names in each report | Not built. The names are most of a report's bytes, so it is the next gain. It changes the wire. |
+| A digest in place of the region's names in each report | Built later: see [below](#where-the-second-went). |
 
 ## Figures
 
@@ -51,8 +51,27 @@ The robots and 67 shared servers were the shipped logic on real sockets, in thre
 | 505061d9 | 1 | 5 | 10.2 | **0.48** | 643 | 47 |
 | b26bc17d | 1 | 0 | 1.96, 2.09, 2.46, 2.31 | **1.6 to 2.1** | 24 to 25 | 0 |
 
-All 800 robots were held every time, and each lift exited as its hold had. **The aim of 2 s is missed:** four holds of twelve met it, and one of four on the calm host.
-There the last robot also took the hold over a second later than in the old release's one calm run. The cause was not traced. The rounds, now 400 ms apart, are the first suspect.
+All 800 robots were held every time, and each lift exited as its hold had. **The aim of 2 s was missed then:** four holds of twelve met it, and one of four on the calm host.
+There the last robot also took the hold over a second later than in the old release's one calm run.
+
+### Where the second went
+
+The rounds and the names were the suspects. Both were real, and both were the lesser part. **An operator's dial built 32 hellos on average, and threw 31 away.**
+Four bits of the nonce marked it as an operator's, a fifth chose its traffic class, and OpenSSL draws the nonce itself. That mark came after 505061d9. The 400 dials
+then outlasted their own patience of 150 ms, so most began again. `perf` gave them 43% of the command's time.
+
+400 real relays ran on three cores with no robots, and the command on a fourth, in turn with the other builds. The host was busy, so trust the counts before the seconds. The least is 800 hellos.
+
+| `hold --all --wait` | runs | s | the command's processor, s | MB | hellos sent |
+| --- | --- | --- | --- | --- | --- |
+| before | 4 | 1.74 to 2.16 | 1.15 to 1.43 | 14 to 16 | 1,770 to 2,162 |
+| with a digest for the names, a site asked again after 50, 100, 200 and 400 ms, and 16 dials a millisecond | 4 | 0.79 to 1.47 | 0.68 to 1.09 | 4.4 to 5.2 | 1,104 to 1,562 |
+| and the mark as a second ALPN name, and no walk of all links for each new one | 5 | 0.39 to 0.44 | 0.23 to 0.29 | 4.0 to 4.8 | 800 to 802 |
+| **the same, with all dials at once** | 3 | **0.48 to 0.75** | 0.30 to 0.39 | 5.6 to 9.9 | 800 to 811 |
+
+The last row was chosen. Spacing the dials took 20 lines, and gains only on loopback, where the first site's answer comes before the last dial. The walk, in `KeyRenewal`, was 13% of the profile.
+The digest and the rounds were not timed apart: the digest accounts for the bytes, and the rounds for up to 350 ms of each hold. What is left is mostly the 400 key exchanges.
+`bench/hold_sites.py` repeats the measurement, with robots.
 
 ## A model while a site is away
 

@@ -8,7 +8,7 @@ Area: orders. Status: fixed.
 
 **Cause.** The operator's hello waited behind frames, and was shed with them.
 
-**Fix.** Four bits of the hello's nonce mark it as an operator's, and it then overtakes frames. The mark needs no key, but wins only
+**Fix.** A mark in the hello says that it is an operator's, and the hello then overtakes frames. The mark was four bits of the nonce, and is now [a second protocol's name](../orders-to-400-sites.md#where-the-second-went). The mark needs no key, but wins only
 the place that any small packet has. The table gives the seconds until the last robot braked, as the worst of six runs: 100 robots,
 50 servers, expiry 1,500, three seeds, and frames of 4 and 30 kB.
 

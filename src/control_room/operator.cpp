@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
-#include <unordered_set>
 
 #include "base/quotes.h"
 #include "base/time.h"
@@ -50,15 +49,17 @@ class Call {
     Round round{messenger_.errand(), messenger_.findings(), warnings_};
     const bool lifts_regions = round.errand.lift && round.errand.lift->order().regional();
     if (!is_for_region(round.errand.site) && !lifts_regions) return round;
-    const auto listings = messenger_.listings();
-    std::unordered_set<std::string_view> have_lists;
-    for (const auto& listers : std::views::values(listings))
-      have_lists.insert(listers.begin(), listers.end());
-    for (const auto& [listed, listers] : listings) {
-      const std::string name = io::name_of_site(std::string(listed));
+    const auto regions = messenger_.regions();
+    std::set<const orders::Region*> distinct;
+    for (const auto& own : std::views::values(regions)) distinct.insert(own.begin(), own.end());
+    orders::Region all;
+    for (const orders::Region* region : distinct) all.insert(region->begin(), region->end());
+    for (const std::string& listed : all) {
+      const std::string name = io::name_of_site(listed);
       if (!seeds_.contains(name)) round.beyond_key[name] = Round::Miss::kLacked;
       // The key may lead to a site that has left, and whose name another has taken.
-      if (have_lists.contains(name) && std::ranges::count(listers, name) == 0)
+      const auto lists_it = [&](const orders::Region* own) { return own->contains(listed); };
+      if (regions.contains(name) && std::ranges::none_of(regions.at(name), lists_it))
         round.beyond_key[name] = Round::Miss::kNamesake;
     }
     return round;

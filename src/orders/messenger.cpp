@@ -103,6 +103,8 @@ void Messenger::start_afresh(Instant now) {
       line.report.reset();
       line.account.clear();
       line.was_told = line.has_taken = false;
+      line.gap = 0s;
+      line.next_request = now;
     }
   }
   next_round_ = now;
@@ -151,7 +153,7 @@ void Messenger::on_link_up(Instant now, LinkId link, const wire::Identity& peer)
   line->slowness = std::min<Duration>((now - line->heard) / kTripsInAHandshake, 2s);
   line->heard = now;
   line->channel.emplace(network_, link);
-  if (!done() && visits(*site)) ask(sites_.at(*site), *line);
+  if (!done() && visits(*site)) ask(now, sites_.at(*site), *line);
 }
 
 void Messenger::on_link_down(Instant /*now*/, LinkId link) {
@@ -181,6 +183,11 @@ void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram)
 void Messenger::on_report(Instant now, const std::string& name, Line& line,
                           wire::OrderReport& report) {
   Site& site = sites_.at(name);
+  line.region = report.region_digest();
+  if (!report.region().empty()) {
+    last_region_ = line.region = digest_of_region(report.region());
+    regions_.try_emplace(line.region, report.region().begin(), report.region().end());
+  }
   if (report.has_book()) (line.book = {}).merge(report.book());
   if (!report.account().empty()) line.account = std::move(*report.mutable_account());
   if (report.has_history()) (line.history = {}).merge(report.history());
@@ -229,8 +236,7 @@ void Messenger::on_timer(Instant now) {
     next_round_ = kNever;
     return;
   }
-  next_round_ = now + std::clamp<Duration>(static_cast<int>(unsettled_) * kRoundTakesASite,
-                                           kRoundPeriod, kLongestRound);
+  next_round_ = now + kRoundPeriod;
   for (auto& [name, site] : sites_) {
     if (site.settled) continue;
     for (auto& [address, line] : site.lines) {
@@ -239,7 +245,7 @@ void Messenger::on_timer(Instant now) {
           (line.channel && now - line.heard > kRedialAfter + line.slowness)) {
         dial(now, name, address, line);
       }
-      if (line.channel) ask(site, line);
+      if (line.channel && now >= line.next_request) ask(now, site, line);
     }
   }
 }
@@ -251,10 +257,15 @@ void Messenger::dial(Instant now, const std::string& site, const std::string& ad
   line.heard = now;
 }
 
-void Messenger::ask(const Site& site, Line& line) {
+void Messenger::ask(Instant now, const Site& site, Line& line) {
+  const Duration longest = std::clamp<Duration>(static_cast<int>(unsettled_) * kRoundTakesASite,
+                                                kRoundPeriod, kLongestRound);
+  line.gap = std::clamp(2 * line.gap, kRoundPeriod, longest);
+  line.next_request = now + line.gap - kRoundPeriod;  // It then waits for a round.
   wire::Envelope message;
   wire::OrderRequest& request = *message.mutable_order_request();
   request.set_digest(line.book.digest());
+  request.set_region(line.region != 0 ? line.region : last_region_);
   // By itself, since a relay answers it as the start of an order, and not as a reading.
   if (errand_.reserves_at && !line.spare && &site == &sites_.at(*errand_.reserves_at)) {
     request.set_number(++requests_);
@@ -343,12 +354,13 @@ std::vector<Findings> Messenger::findings() const {
   return all;
 }
 
-std::map<std::string_view, std::vector<std::string_view>> Messenger::listings() const {
-  std::map<std::string_view, std::vector<std::string_view>> all;
+std::map<std::string, std::set<const Region*>> Messenger::regions() const {
+  std::map<std::string, std::set<const Region*>> all;
   for (const auto& [name, site] : sites_) {
     for (const Line& line : std::views::values(site.lines)) {
-      if (!line.report || !concerns(name)) continue;
-      for (const std::string& listed : line.report->region()) all[listed].push_back(name);
+      const auto region = regions_.find(line.region);
+      if (line.report && concerns(name) && region != regions_.end())
+        all[name].insert(&region->second);
     }
   }
   return all;

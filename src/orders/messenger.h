@@ -11,6 +11,7 @@
 
 #include "orders/book.h"
 #include "orders/clearing.h"
+#include "orders/region.h"
 #include "wire/transport/channel.h"
 
 namespace leash::orders {
@@ -83,8 +84,8 @@ class Messenger final : public wire::Node {
   [[nodiscard]] const Errand& errand() const { return errand_; }
   // For each site of the errand.
   [[nodiscard]] std::vector<Findings> findings() const;
-  // Each site that the keyrings of those sites list, with the sites that list it.
-  [[nodiscard]] std::map<std::string_view, std::vector<std::string_view>> listings() const;
+  // For each of those sites, the sites that its relays' keyrings list. Equal lists are one object.
+  [[nodiscard]] std::map<std::string, std::set<const Region*>> regions() const;
   // Lets the relays forget its links. The next errand dials again.
   void hang_up();
   // A desk shares these links. It gets each message that is no OrderReport, with its site and
@@ -107,6 +108,9 @@ class Messenger final : public wire::Node {
     std::optional<wire::Channel> channel;
     Instant heard;        // Or dialled.
     Duration slowness{};  // A round trip takes about so long at most.
+    Duration gap{};       // Between requests. In a large region it doubles with each.
+    Instant next_request;
+    std::uint64_t region = 0;  // Its digest, in the last report.
     Book book;
     History history;
     std::string account;
@@ -137,7 +141,7 @@ class Messenger final : public wire::Node {
   void use_spare_id();
   void start_afresh(Instant now);
   void dial(Instant now, const std::string& site, const std::string& address, Line& line);
-  void ask(const Site& site, Line& line);
+  void ask(Instant now, const Site& site, Line& line);
   void on_report(Instant now, const std::string& name, Line& line, wire::OrderReport& report);
   [[nodiscard]] Findings findings_at(const std::string& name) const;
   [[nodiscard]] bool is_settled(Instant now, const std::string& site) const;
@@ -154,6 +158,8 @@ class Messenger final : public wire::Node {
   std::set<Id> spent_;               // A relay that missed an order offers its id again.
   Instant began_;
   Instant next_round_ = kNever;
+  std::map<std::uint64_t, Region> regions_;  // By digest.
+  std::uint64_t last_region_ = 0;
 };
 
 }  // namespace leash::orders

@@ -45,5 +45,31 @@ TEST_F(ManySites, AReadingMaySpareASilentSiteButNotAllOfThem) {
   EXPECT_GE(carry_out({.site = "cut", .spares_the_silent = true}), orders::Errand().patience);
 }
 
+TEST_F(ManySites, TheRegionsListComesOnlyWhereItIsNews) {
+  std::vector<std::string> listed;
+  for (int i = 0; i < 400; ++i) listed.push_back("site-" + std::to_string(i) + "@0123abcd");
+  for (auto& [name, host] : hosts_) host.relay->set_region(listed, {});
+  hosts_["site-7"].relay->set_region({"site-7@0123abcd"}, {});
+  carry_out({.skips = {"cut"}});
+  const std::uint64_t packets = office_.received();
+  carry_out({.give = hold("office"), .skips = {"cut"}});
+  EXPECT_LE(office_.received() - packets, 4 * kSites);
+  const auto regions = region_.regions();
+  ASSERT_EQ(regions.size(), kSites);
+  for (const auto& [site, lists] : regions)
+    EXPECT_THAT(lists, ElementsAre(testing::Pointee(testing::SizeIs(site == "site-7" ? 1 : 400))));
+}
+
+// An order is seldom saved by its first report, so the second request decides how long it takes.
+TEST_F(ManySites, ASiteIsSoonAskedAgainHoweverManyAreSilent) {
+  orders::Seeds seeds{{"site-0", {"site-0"}}};
+  for (int i = 0; i < 400; ++i) seeds["cut-" + std::to_string(i)] = {"cut"};
+  orders::Messenger large(seeds, office_);
+  office_.plug(large);
+  large.begin(board_.now(), {.give = hold("office")});
+  EXPECT_TRUE(board_.run_until([&] { return large.findings().back().durable(); }, 100ms));
+  office_.unplug();
+}
+
 }  // namespace
 }  // namespace leash::relay

@@ -11,7 +11,7 @@ bool is_piece(const Arrival& arrival) { return arrival.packet_bytes >= kMaxPacke
 // A dialler soon gives up on a hello and sends another. Answering those that have waited would keep
 // a busy relay busy, and bring no link up. But an operator may bring a hold.
 bool is_nodes_hello(const Arrival& arrival) {
-  return kind_of(arrival.bytes) == PacketKind::kHello && !is_operators(hello_nonce(arrival.bytes));
+  return kind_of(arrival.bytes) == PacketKind::kHello && !is_operators(arrival.bytes);
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
 
 // By ALPN, after its length. Releases before 0.5.0 offer another name, or none.
 constexpr std::array<unsigned char, 8> kProtocols{7, 'l', 'e', 'a', 's', 'h', '/', '4'};
+constexpr std::string_view kOperatorsProtocols = "\7leash/4\10operator";
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
 
@@ -74,6 +75,8 @@ PacketKind kind_of(std::string_view packet) {
 std::string_view hello_nonce(std::string_view hello) {
   return hello.substr(kHelloNonceAt, SSL3_RANDOM_SIZE);
 }
+
+bool is_operators(std::string_view hello) { return hello.find(kOperatorsProtocols) != hello.npos; }
 
 std::string_view hello_cookie(std::string_view hello) {
   auto take_field = [rest = hello.substr(kHelloNonceAt + SSL3_RANDOM_SIZE)]() mutable {
@@ -224,16 +227,17 @@ Dtls::Dtls() : ssl_(SSL_new(Hooks::context())) {
 Dtls::~Dtls() { SSL_free(ssl_); }
 
 std::unique_ptr<Dtls> Dtls::dial(const NodeKey& key, std::string& out) {
-  // OpenSSL draws the nonce itself.
-  while (true) {
-    std::unique_ptr<Dtls> dtls(new Dtls);
-    dtls->key_ = std::make_unique<NodeKey>(key);
-    SSL_set_connect_state(dtls->ssl_);
-    out.clear();
-    dtls->take_reply({}, out);
-    const bool is_operator = key.claim.identity.role == wire::Role::kOperator;
-    if (out.empty() || is_operators(hello_nonce(out)) == is_operator) return dtls;
+  std::unique_ptr<Dtls> dtls(new Dtls);
+  dtls->key_ = std::make_unique<NodeKey>(key);
+  if (key.claim.identity.role == wire::Role::kOperator) {
+    SSL_set_alpn_protos(dtls->ssl_,
+                        reinterpret_cast<const unsigned char*>(kOperatorsProtocols.data()),
+                        kOperatorsProtocols.size());
   }
+  SSL_set_connect_state(dtls->ssl_);
+  out.clear();
+  dtls->take_reply({}, out);
+  return dtls;
 }
 
 std::unique_ptr<Dtls> Dtls::listen(const std::string& relay_name) {

@@ -40,9 +40,9 @@ std::string_view hello_cookie(std::string_view hello);
 // Whether both ends mark that handshake's packets. A relay keeps nothing before the cookie, and a
 // network may clear marks, so one bit of the nonce says it.
 inline bool is_expedited(std::string_view nonce) { return (nonce.back() & 1) != 0; }
-// An operator's hello says so by four more bits, and an overloaded relay then answers it first.
-// That proves nothing: any dialler can set them.
-inline bool is_operators(std::string_view nonce) { return (nonce.back() & 0xf0) == 0; }
+// An operator's hello offers a second protocol, and an overloaded relay then answers it first. That
+// proves nothing: any dialler can offer it.
+bool is_operators(std::string_view hello);
 
 // What a kData packet says in the clear. It is proved only once the packet opens.
 struct RecordId {

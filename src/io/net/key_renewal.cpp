@@ -41,6 +41,7 @@ void KeyRenewal::on_key_taken(const Claim& claim) {
     proven_generation_ = claim.identity.generation;
     if (on_proven_) on_proven_(claim.identity);
   }
+  if (step_ == 0s) return;  // The key has never changed.
   const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * step_;
   Instant first = kNever;
   for (auto& [id, link] : links_) {

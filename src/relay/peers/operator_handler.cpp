@@ -128,7 +128,9 @@ void OperatorHandler::answer_for_site(Instant now, Caller& caller,
     report.set_disk_trouble(
         "this order binds NO customer's robot; for those, use the estate's key");
   report.set_catching_up(!replica.is_sure());
-  report.mutable_region()->Add(region_.begin(), region_.end());
+  report.set_region_digest(region_digest_);
+  if (request.region() != region_digest_)
+    report.mutable_region()->Add(region_.begin(), region_.end());
 }
 
 void OperatorHandler::answer_for_estate(Instant now, Caller& caller, wire::OrderRequest& request,

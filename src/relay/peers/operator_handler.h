@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "orders/region.h"
 #include "relay/peers/desk_handler.h"
 #include "relay/peers/parts.h"
 
@@ -26,6 +27,7 @@ class OperatorHandler {
   void sweep(Instant now);
   void set_region(std::vector<std::string> sites, std::set<std::string> revoked_operators) {
     region_ = std::move(sites);
+    region_digest_ = orders::digest_of_region(region_);
     revoked_operators_ = std::move(revoked_operators);
   }
 
@@ -62,6 +64,7 @@ class OperatorHandler {
   Random random_;
   Instant next_timer_ = kNever;
   std::vector<std::string> region_;
+  std::uint64_t region_digest_ = 0;
   std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
