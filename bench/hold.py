@@ -33,10 +33,10 @@ def leash(folder: Path, *words: object, check: bool = True) -> str:
 
 def holds_in(log: Path) -> dict[str, float]:
     """By each order's id, the wall clock of the first tick under it."""
-    found = re.findall(r"^([\d-]+.[\d:.]+).* under order (\S+): hold",
+    found = re.findall(r"^([\d-]+.[\d:.]+).* under order (.*)",
                        leash(log, "log", "show", log, check=False), re.M)
     return {order: datetime.fromisoformat(at + "+00:00").timestamp() + TICK_S
-            for at, order in found}
+            for at, orders in reversed(found) for order in re.findall(r"(\S+): hold", orders)}
 
 
 def report(what: str, delays: list[float]) -> None:

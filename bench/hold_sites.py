@@ -3,16 +3,15 @@
 
     TMPDIR=/dev/shm unshare -rn sh -c 'ip link set lo up && bench/hold_sites.py build'
 
-Each site has one relay. With several build folders, each runs in turn on the same keys. The bytes
-are all of loopback's, so give it a network of its own. 400 sites with two robots each keep about
-ten cores busy.
+A build needs the targets `leash` and `library_robot`. Each site has one relay. With several
+builds, each runs in turn on the same keys. The bytes are all of loopback's, so give it a network of
+its own. 400 sites with two robots each keep about ten cores busy.
 """
 
 import argparse
 import contextlib
 import json
 import math
-import os
 import re
 import resource
 import subprocess
@@ -46,7 +45,7 @@ def cpu_s_of_children() -> float:
 
 def run(build: Path, keys: Path, folder: Path, addresses: list[str], robots: int,
         holds: int) -> None:
-    began = {}
+    began: dict[str, float] = {}
     with contextlib.ExitStack() as running:
         def start(name: str, config: str, *command: object) -> None:
             (folder / f"{name}.toml").write_text(config)
@@ -79,7 +78,7 @@ def run(build: Path, keys: Path, folder: Path, addresses: list[str], robots: int
         for _ in range(holds):
             # A lone relay with no server takes no lift, so the holds pile up.
             order("hold", "--all", "--why", "bench", "--wait")
-    logs = [holds_in(log) for log in folder.glob("logs/*")]
+    logs = [holds_in(log) for log in folder.glob("logs/*[0-9]")]
     for name, at in began.items() if logs else ():
         report(name, [log.get(name, math.inf) - at for log in logs])
 
@@ -97,7 +96,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as keys:
         issue_keys(Path(keys), addresses, given.robots)
         for build in given.builds:
-            print(os.fspath(build))
+            print(build)
             with tempfile.TemporaryDirectory() as folder:
                 run(build, Path(keys), Path(folder), addresses, given.robots, given.holds)
 
