@@ -49,6 +49,15 @@ new orders. If 54 hubs each took a different full book at once, the union would 
 
 The two rules that Spin breaks were found by reasoning about six voters. Sites had both flaws, and now share the hubs' code for both: see [quorum](quorum.md).
 
+## Four ways in which customers still met
+
+| flaw | fix | what lost |
+| --- | --- | --- |
+| A hub's directory named each version whose robots gather, and a pin is a customer's own text | A customer's robot gets a directory with its own pin's gathering alone, under a digest of its own | Keeping the shared digest: a robot could test guesses against it, and would miss the news when its own pin changed |
+| A roll call walked all of a hub's robots, at any rate | It walks one site's. Each site has two allowances: 500 requests a second, and roll calls at 50 µs for each robot, plus 1 µs for each byte of patterns for each robot. The prices are reasoned, not measured | An answer without robots: the command would take that for a hub whose robots all obey. So the hub applies the order, and stays silent. One allowance: a long roll call would delay the same site's hold |
+| The vendor's `--site` with a slip exited with 0 | The site counts as a pattern that must fit a robot. Without `--wait`, the roll call ends at the first such robot, so a lost zone does not delay it | Refusing the order: keys are derived, so hubs know no list of sites, and a site's robots may all be off |
+| Status went by an order's id, which a customer chooses | Status goes by id and site. A hub also refuses a customer's order whose names do not begin with its site, since status would count another's robots under it | Refusing an id that another site has: that would tell one customer of another's ids |
+
 ## The model
 
 spec/hubs.pml has three voters and one other hub, and ten switches that each break it. As first written it passed three million states and was stopped.
@@ -72,8 +81,7 @@ One restless site then cost eight hubs about twice the processor time that it do
 
 - Changing the list of voters without a stop.
 - The search and tools/outside give no orders with a customer's key, and have no doctored records of a crossing.
-- Status is by zone. It warns that an order's names fit no robot when that robot is in another zone, and it goes by id, which one customer can copy from another's order.
+- Status is by zone. It warns that an order's names fit no robot when that robot is in another zone.
 - Nothing has been timed over long paths, on slow disks, or with more than eight hubs. A restless site's cost to a voter grows with the number of hubs.
-- A roll call walks all of a hub's robots, and a customer may ask for any number. Only changes have a rate.
 - Each change rewrites the hub's whole file, which may not pass 64 MiB. That is some 700 sites with every limit reached.
 - The vendor cannot list or lift a customer's orders with its own key.

@@ -78,11 +78,15 @@ class Call {
 
   // Only a roll call can show that a name is misspelt.
   Round give(const wire::Order& order, bool wait) {
-    const bool calls_roll = wait || !order.robots().names().empty();
+    const wire::Selection& robots = order.robots();
+    const bool doubts_site = key_.claim.identity.site == wire::kEstate && !robots.site().empty() &&
+                             robots.names().empty();
+    const bool calls_roll = wait || doubts_site || !robots.names().empty();
     return run({.give = order,
                 .roll_call = calls_roll ? std::optional(order) : std::nullopt,
-                .site = order.robots().site(),
-                .wait = wait});
+                .site = robots.site(),
+                .wait = wait,
+                .doubts_site = doubts_site});
   }
 
   Round lift(const wire::Order& order) {

@@ -201,7 +201,10 @@ std::string uncounted_at(const orders::Findings& site) {
 
 // Such a robot may be off, so the order stands all the same.
 void check_names(const Round& round, Reply& reply) {
-  for (const std::string& pattern : round.errand.give->robots().names()) {
+  const wire::Selection& robots = round.errand.give->robots();
+  std::vector<std::string> patterns(robots.names().begin(), robots.names().end());
+  if (round.errand.doubts_site) patterns.push_back(robots.site() + "/*");
+  for (const std::string& pattern : patterns) {
     const auto fits = [&](const std::string& robot) { return orders::fits(pattern, robot); };
     const auto has_one = [&](const orders::Findings& site) {
       return std::ranges::any_of(std::views::keys(site.robots), fits) ||

@@ -379,7 +379,8 @@ bool Messenger::is_settled(Instant now, const std::string& site) const {
            !found.unheard.empty();
   if (found.refused || !(errand_.give || errand_.lift)) return all_heard && found.caught_up;
   if (errand_.clears()) return found.all_obey();
-  if (errand_.roll_call && !all_heard) return false;
+  const bool has_its_answer = errand_.doubts_site && !errand_.wait && !found.robots.empty();
+  if (errand_.roll_call && !all_heard && !has_its_answer) return false;
   return found.durable() && (waited || found.relays_that_are(Findings::Holder::UNSAVED).empty()) &&
          (!errand_.wait || found.all_obey());
 }

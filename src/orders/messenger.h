@@ -33,6 +33,8 @@ struct Errand {
   bool account = false;  // As in OrderRequest.
   bool wait = false;     // Until every robot that the order is for obeys.
   bool unasked = false;  // As in OrderRequest. Others may follow, so it hardly waits for disks.
+  // The roll call is to show that the order's site has a robot, since a hub cannot list its sites.
+  bool doubts_site = false;
   // A reading ends once some site has answered, and no other has for a while.
   bool spares_the_silent = false;
   Duration patience = 5s;

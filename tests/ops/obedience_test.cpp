@@ -60,6 +60,21 @@ TEST_F(Ordered, AModelThatALaterOneOverridesSaysSo) {
   EXPECT_EQ(orders[2]["standing"], "obeyed");
 }
 
+TEST_F(Ordered, ACustomerThatCopiesAnothersIdHidesNothing) {
+  each_robot([](RobotState& robot) {
+    robot.set_name((robot.name().starts_with("a1") ? "shop/" : "mall/") + robot.name());
+  });
+  for (const std::string site : {"shop", "mall"}) {
+    wire::Order order = hold_on({site + "/*"});
+    order.mutable_robots()->set_site(site);
+    orders_ = 0;
+    give(order);
+  }
+  const Json orders = next()["orders"];
+  ASSERT_EQ(orders.size(), 2);
+  for (const Json& order : orders) EXPECT_EQ(order["obeying"], order["site"] == "shop" ? 10 : 30);
+}
+
 TEST_F(Ordered, ASiteThatIsOutOfSightIsNotLeftOutOfTheCount) {
   region_of({{"leeds", {states_}}, {"york", {states_}}});
   give(hold_on({}, true));

@@ -189,6 +189,44 @@ TEST_F(EstateOrders, NoCustomerReadsOfAnOrderForAnotherOrWritesInItsBook) {
   EXPECT_TRUE(drives("mall", "b1"));
 }
 
+TEST_F(EstateOrders, ACustomersOrderNamesNoRobotOfAnothers) {
+  for (const char* name : {"mall/*", "*", "shop*", "shop/*"}) {
+    wire::Order order = hold_by("shop/operator");
+    order.mutable_robots()->add_names(name);
+    EXPECT_EQ(run("shop", {.give = order}).durable(), name == std::string("shop/*")) << name;
+  }
+}
+
+TEST_F(EstateOrders, OneCustomersRequestsHaveARateThatNoOtherSpends) {
+  ASSERT_TRUE(drives("shop", "a1") && drives("mall", "a1"));
+  rig::Port& port = board_.add("shop/operator", wire::Role::kOperator);
+  port.set_site("shop");
+  orders::Messenger flooder({{"", {"a1"}}}, port);
+  port.plug(flooder);
+  flooder.begin(board_.now(), {});
+  ASSERT_TRUE(board_.run_until([&] { return flooder.done(); }));
+  std::uint64_t number = 1000;
+  const auto answers_to_a_flood = [&](wire::OrderRequest request) {
+    const std::uint64_t before = port.received();
+    for (int i = 0; i < 3000; ++i) {
+      flooder.for_each_link("", [&](const std::string& hub, wire::Channel& channel) {
+        wire::Envelope message;
+        (*message.mutable_order_request() = request).set_number(++number);
+        if (hub == "a1") channel.send(message);
+      });
+      board_.run_for(100us);
+    }
+    return port.received() - before;
+  };
+  wire::OrderRequest costly;
+  costly.mutable_roll_call()->mutable_robots()->add_names("shop/" + std::string(16'000, '*'));
+  EXPECT_THAT(answers_to_a_flood({}), testing::AllOf(testing::Gt(150), testing::Lt(700)));
+  EXPECT_THAT(answers_to_a_flood(costly), testing::AllOf(testing::Gt(10), testing::Lt(90)));
+  // The robots of a hub that has not answered are missing, so the roll call must wait for it.
+  for (const std::string site : {"mall", "shop"})
+    EXPECT_THAT(run(site, {.roll_call = wire::Order()}).robots, testing::SizeIs(1)) << site;
+}
+
 TEST_F(EstateOrders, ALostZoneBlocksNothingAndStopsSteering) {
   cut_off({"a1", "a2", "a3"});
   ASSERT_TRUE(holds("shop"));

@@ -46,8 +46,8 @@ TEST_F(ManySites, AReadingMaySpareASilentSiteButNotAllOfThem) {
 }
 
 TEST_F(ManySites, TheRegionsListComesOnlyWhereItIsNews) {
-  std::vector<std::string> listed;
-  for (int i = 0; i < 400; ++i) listed.push_back("site-" + std::to_string(i) + "@0123abcd");
+  std::vector<std::string> listed(400);
+  for (int i = 0; i < 400; ++i) listed[i] = "site-" + std::to_string(i) + "@0123abcd";
   for (auto& [name, host] : hosts_) host.relay->set_region(listed, {});
   hosts_["site-7"].relay->set_region({"site-7@0123abcd"}, {});
   carry_out({.skips = {"cut"}});

@@ -11,7 +11,22 @@
 namespace leash::ops {
 namespace {
 
-using ById = std::map<std::string, InForce>;
+// By id and site, since one customer can copy the id of another's order.
+using ById = std::map<std::pair<std::string, std::string>, InForce>;
+
+ById::key_type key_of(const wire::Order& order) {
+  return {orders::id_text(order), order.robots().site()};
+}
+
+// Null if no order for that robot has that id. Its own site's comes first.
+InForce* find_order(const std::string& id, const std::string& robot, ById& by_id) {
+  InForce* found = nullptr;
+  for (auto at = by_id.lower_bound({id, ""}); at != by_id.end() && at->first.first == id; ++at) {
+    if (robot.starts_with(at->first.second + '/')) return &at->second;
+    if (orders::selects(*at->second.order, robot)) found = &at->second;
+  }
+  return found;
+}
 
 // A relay that lacks the order knows only which of its robots obey it, and a robot that fell silent
 // before the order has said nothing of it. Either may be anywhere.
@@ -37,7 +52,7 @@ bool rolls_on(const RobotState& robot) {
 void count_robot(const RobotState& robot, ById& by_id) {
   std::vector<InForce*> binding;
   for (const std::string& id : robot.obeys()) {
-    if (const auto found = by_id.find(id); found != by_id.end()) binding.push_back(&found->second);
+    if (InForce* one = find_order(id, robot.name(), by_id)) binding.push_back(one);
   }
   for (InForce* one : binding) {
     const wire::Order* followed = one->order;
@@ -56,8 +71,8 @@ void count_robot(const RobotState& robot, ById& by_id) {
     }
   }
   for (const std::string& id : robot.disobeys()) {
-    if (const auto found = by_id.find(id); found != by_id.end())
-      found->second.others.push_back(as_text(robot.name()));
+    if (InForce* one = find_order(id, robot.name(), by_id))
+      one->others.push_back(as_text(robot.name()));
   }
 }
 
@@ -127,13 +142,13 @@ std::vector<InForce> in_force(const Overview& fleet) {
   }
   for (const RelayState& relay : fleet.states.relays()) {
     for (const wire::Order& order : relay.orders()) {
-      InForce& one = by_id[orders::id_text(order)];
+      InForce& one = by_id[key_of(order)];
       if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
       one.lacking.erase(relay.name());
     }
   }
   for (const wire::Order& order : fleet.states.last_orders())
-    by_id.try_emplace(orders::id_text(order), InForce{.order = &order, .is_stale = true});
+    by_id.try_emplace(key_of(order), InForce{.order = &order, .is_stale = true});
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (!robot.state.has_sign_off()) count_robot(robot.state, by_id);
   }
@@ -153,10 +168,10 @@ std::vector<InForce> in_force(const Overview& fleet) {
 
 std::vector<InForce> in_force(const std::vector<SiteSums>& sites) {
   ById by_id;
-  std::set<std::pair<std::string, std::string_view>> counted;
+  std::set<std::pair<ById::key_type, std::string_view>> counted;
   for (const SiteSums& site : sites) {
     for (const InForce& there : in_force(*site.fleet)) {
-      const std::string id = orders::id_text(*there.order);
+      const ById::key_type id = key_of(*there.order);
       InForce& one =
           by_id.try_emplace(id, InForce{.order = there.order, .is_stale = true}).first->second;
       add_sites_counts(site.name, there, one);

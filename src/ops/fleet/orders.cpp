@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -76,7 +77,12 @@ std::map<std::string, std::vector<std::string>> foreign_orders(const Overview& f
     for (const std::string& id : robot.state.obeys()) robots[id].push_back(as_text(name));
   }
   for (const RelayState& relay : fleet.states.relays()) {
-    for (const wire::Order& order : relay.orders()) robots.erase(orders::id_text(order));
+    for (const wire::Order& order : relay.orders()) {
+      const auto found = robots.find(orders::id_text(order));
+      if (found == robots.end()) continue;
+      std::erase_if(found->second, std::bind_front(orders::selects, std::cref(order)));
+      if (found->second.empty()) robots.erase(found);
+    }
   }
   return robots;
 }

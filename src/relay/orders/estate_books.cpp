@@ -71,14 +71,18 @@ const EstateBooks::Shelf& EstateBooks::find(const std::string& site) const {
 
 Result<> EstateBooks::pay_for_change(Instant now, const std::string& site) {
   if (site == wire::kEstate) return {};
-  Instant& paid_until = paid_until_.try_emplace(site, Instant::min()).first->second;
-  if (paid_until > now) return fail("this site changes its orders too often; wait a second");
-  paid_until = std::max(paid_until, now - kChangesSavedUp) + kChangeCosts;
+  if (changes_[site].is_spent(now))
+    return fail("this site changes its orders too often; wait a second");
+  changes_[site].pay(now, kChangeCosts, kChangesSavedUp);
   return {};
 }
 
 Result<> EstateBooks::check(const std::string& site, const wire::Order& order) const {
   TRY(check_owner(site, order));
+  // It would bind no other customer's robot, but status would take it for one that does.
+  const auto is_own = [&](const std::string& name) { return name.starts_with(site + '/'); };
+  if (site != wire::kEstate && !std::ranges::all_of(order.robots().names(), is_own))
+    return fail("each robot's name must begin with {}/", site);
   const orders::Book& book = find(site).book;
   if (book.is_lifted(orders::id_of(order))) return fail("that order has been lifted");
   if (has(site, order)) return {};

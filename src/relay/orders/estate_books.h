@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "relay/orders/allowance.h"
 #include "relay/orders/gazette.h"
 #include "relay/orders/options.h"
 
@@ -69,7 +70,7 @@ class EstateBooks {
   std::map<BookVersion, std::string> by_change_;
   BookVersion version_ = 0;
   std::map<std::string, SiteGazette> gazettes_;
-  std::map<std::string, Instant> paid_until_;  // By site, for its operators' changes.
+  std::map<std::string, Allowance> changes_;  // By site.
 };
 
 }  // namespace leash::relay

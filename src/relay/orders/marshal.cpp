@@ -227,10 +227,12 @@ void Marshal::pass_on(Instant now, const std::string& site, wire::Clearance clea
   robot->channel.send(message);
 }
 
-void Marshal::call_roll(Instant now, const std::string& site, const wire::Order& order,
-                        wire::OrderReport& report) const {
+int Marshal::call_roll(Instant now, const std::string& site, const wire::Order& order,
+                       wire::OrderReport& report) const {
   Answering unlisted;
+  int seen = 0;
   const auto add = [&](const std::string& name, const Heard& heard) -> Answering& {
+    ++seen;
     // On a hub, only customers' robots have a slash in their names.
     const std::size_t slash = voting_.is_hub() ? name.find('/') : name.npos;
     const bool is_reached = reaches(site, order, slash == name.npos ? "" : name.substr(0, slash));
@@ -243,8 +245,8 @@ void Marshal::call_roll(Instant now, const std::string& site, const wire::Order&
     entry.set_from_file(heard.from_file);
     return entry;
   };
-  for (const RobotLink& robot : fleet_.robots()) {
-    if (robot.last().has_sign_off()) continue;
+  const auto add_linked = [&](const RobotLink& robot) {
+    if (robot.last().has_sign_off()) return;
     Answering& entry = add(robot.name, {robot.heard(), robot.last().boot()});
     entry.set_fault(robot.orders.fault);
     if (robot.orders.fault != 0) entry.set_fault_age_us((now - robot.orders.fault_heard) / 1us);
@@ -257,13 +259,20 @@ void Marshal::call_roll(Instant now, const std::string& site, const wire::Order&
       entry.set_has_lift(robot.orders.foreign_lifts.is_lifted(orders::id_of(order)));
       entry.set_elsewhere(is_elsewhere(robot.orders, order, entry.state()));
     }
+  };
+  const std::string& customer = site == wire::kEstate ? order.robots().site() : site;
+  if (customer.empty()) {
+    std::ranges::for_each(fleet_.robots(), add_linked);
+  } else {
+    for (const RobotLink* robot : fleet_.robots_of(customer)) add_linked(*robot);
   }
-  for (const SignedOff& gone : fleet_.signed_off()) {
+  for (const SignedOff& gone : fleet_.signed_off(customer)) {
     add(gone.robot.name, {gone.robot.heard, static_cast<std::uint64_t>(gone.robot.boot), true});
   }
-  for (const auto& [name, heard] : last_heard_) {
+  for (const auto& [name, heard] : of_customer(customer, last_heard_)) {
     if (fleet_.find(name) == nullptr) add(name, heard);
   }
+  return seen;
 }
 
 void Marshal::describe(Instant now, View& view) const {

@@ -47,9 +47,10 @@ class Marshal {
   // A clear for an area may be for no robot, so it enters the history once a fault has ended.
   void pass_on(Instant now, const std::string& site, wire::Clearance clearance,
                const wire::History::Entry& entry);
-  // Adds the robots that the order is for. It need not have been given.
-  void call_roll(Instant now, const std::string& site, const wire::Order& order,
-                 wire::OrderReport& report) const;
+  // Adds the robots that the order is for. It need not have been given. Returns how many it has
+  // looked at, which for a customer are only its own.
+  int call_roll(Instant now, const std::string& site, const wire::Order& order,
+                wire::OrderReport& report) const;
   void describe(Instant now, View& view) const;
 
  private:

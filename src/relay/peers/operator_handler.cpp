@@ -16,6 +16,11 @@ constexpr std::size_t kMostCallersOfACustomer = 32;
 constexpr std::size_t kMostAudiences = 1024;
 constexpr std::size_t kMostAudiencesOfAHub = 32'768;
 constexpr std::size_t kMostBytesWithHolds = kMostBytesInForce + kMostBytesInForce / 3;
+constexpr Duration kRequestCosts = 2ms;
+constexpr Duration kCallingARobotCosts = 50us;  // And 1 µs for each byte that chooses robots.
+constexpr Duration kRequestsSavedUp = 1s;
+
+bool is_customer(const std::string& site) { return !site.empty() && site != wire::kEstate; }
 
 void add_orders(const wire::OrderRequest& request, const orders::Book& book,
                 const orders::History& history, wire::OrderReport& report) {
@@ -30,10 +35,9 @@ void add_orders(const wire::OrderRequest& request, const orders::Book& book,
 }  // namespace
 
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
-  const bool is_customer = !peer.site.empty() && peer.site != wire::kEstate;
   const std::size_t fellows =
       std::ranges::count(std::views::values(callers_), peer.site, &Seat::site);
-  if (fellows == (is_customer ? kMostCallersOfACustomer : kMostCallers))
+  if (fellows == (is_customer(peer.site) ? kMostCallersOfACustomer : kMostCallers))
     return network_.close(link);
   callers_.emplace(link, Caller{{wire::Channel(network_, link), peer.name, now, peer.site}});
 }
@@ -86,6 +90,14 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
   if (request.done() && request.audience() != 0) set_reserved_aside(caller, {});
   if (request.number() <= caller.number) return true;
   caller.number = request.number();
+  const std::size_t choice_bytes = request.roll_call().robots().ByteSizeLong();
+  if (choice_bytes > orders::kMaxOrderBytes) return false;
+  // A customer that asks too much gets no answer, and asks again. One with no robots would be
+  // false.
+  Allowances unlimited;
+  Allowances& allowed = is_customer(caller.site) ? allowances_[caller.site] : unlimited;
+  if (allowed.requests.is_spent(now)) return true;
+  allowed.requests.pay(now, kRequestCosts, kRequestsSavedUp);
 
   wire::Envelope answer;
   wire::OrderReport& report = *answer.mutable_order_report();
@@ -100,8 +112,11 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
     }
   }
   if (request.has_roll_call()) {
+    if (allowed.roll_calls.is_spent(now)) return true;
     if (!parts_.replica.knows_the_robots(now)) report.set_catching_up(true);
-    parts_.marshal.call_roll(now, caller.site, request.roll_call(), report);
+    const int robots = parts_.marshal.call_roll(now, caller.site, request.roll_call(), report);
+    allowed.roll_calls.pay(now, robots * (kCallingARobotCosts + Duration(choice_bytes)),
+                           kRequestsSavedUp);
   }
   send(now, caller, answer);
   return true;

@@ -44,6 +44,11 @@ class OperatorHandler {
     BookVersion version = 0;  // One that has that change.
   };
 
+  struct Allowances {
+    Allowance requests;
+    Allowance roll_calls;  // Apart, so that a long one delays no hold.
+  };
+
   void answer_for_site(Instant now, Caller& caller, const wire::OrderRequest& request,
                        wire::OrderReport& report);
   void answer_for_estate(Instant now, Caller& caller, wire::OrderRequest& request,
@@ -67,6 +72,7 @@ class OperatorHandler {
   std::uint64_t region_digest_ = 0;
   std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;
+  std::map<std::string, Allowances> allowances_;     // By customer.
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
   // Their callers took another relay's. Each would otherwise leave a gap in its series for good.
   std::vector<Reserved> unused_;

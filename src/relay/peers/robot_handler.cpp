@@ -70,8 +70,11 @@ bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& 
     }
   }
   if (robot.attached() || robot.last().directory_digest() != 0) {
-    parts_.mesh.serve_directory(now, robot.last().directory_digest(), robot.directory_feed,
-                                robot.channel);
+    const wire::Envelope& its =
+        robot.site.empty() ? parts_.mesh.directory()
+                           : parts_.mesh.customers_directory(robot.profile().model_version());
+    robot.directory_feed.serve(now, robot.last().directory_digest() != its.directory().digest(),
+                               its, robot.channel);
   }
   parts_.scheduler.on_heartbeat(now, robot);
   echo(robot, false);

@@ -83,6 +83,16 @@ def test_the_vendors_orders_bind_the_sites_that_they_name_and_no_customer_lifts_
     check_stands(hidden)
 
 
+def test_the_vendor_is_told_of_a_site_that_has_no_robot(estate):
+    tray = estate.robot("c1/tray").drives()
+    for wait, status in ([], 0), (["--wait"], 4):
+        slip = order(estate, "vendor", "hold", "--site", "C1", "--why", "spill", *wait,
+                     status=status)
+        assert '"C1/*" fits none of the robots' in slip["problems"][0]
+    tray.drives()
+    assert order(estate, "vendor", "hold", "--site", "c1", "--why", "spill")["problems"] == []
+
+
 def test_a_hold_outlasts_a_lost_zone_and_wiped_hubs_and_binds_a_robot_that_was_off(make_site):
     estate = open_estate(make_site, 6, 3)
     hidden = estate.robot("c2/hidden").drives()
