@@ -66,34 +66,96 @@ Three jams stop a robot until it gets a task anew. That has a cost: a collision 
 - The simulator's relays confirmed no takeover, since they had no operator in their keyring. The audit's rule begins at a confirmation, so it passed every run without judging any. Each test now requires a confirmation.
 - A desk that had handed back still showed its own takeover as another's, until the robot's next answer. A simulated person took the robot "from" that, and so from the real owner. Handing back now ends only once the robot says so.
 
-## Figures
+## Taking over in one round trip
 
-In the simulator, one robot of three is driven at 0.5 m/s for 28 s, by a camera of 15 Hz. Each is one seed.
+The first version took two round trips and 60 ms, since the first only fetched the order's id. A desk now fetches one from each relay while it looks.
+The request goes by itself, since a relay answers it as the start of an order: without a large book, and naming only the voters.
 
-| round trip, ms | 0 | 250 | 350 | 400 | 430 | 450 |
-| --- | --- | --- | --- | --- | --- | --- |
-| share driven of what was asked | 1.00 | 1.00 | 1.00 | 1.00 | 0.97 | 0.04 |
-| from the request until confirmed, ms | 60 | 560 | 760 | 860 | 940 | 960 |
+An id that nobody uses is a gap in its series, which every book then carries for good. So a desk that hangs up says that its id is unused, and the relay gives it to the next caller. A desk that crashes still leaves a gap of a few bytes.
+Any order voids all spare ids, since relays then pass theirs on. One trap: "an order with no id has gone nowhere" became false for a moment, so the desk copies the id as it sends the order.
 
-With 2% loss, a camera of 30 ms and syncs of 8 ms, the share is 1.00 at 350 ms and 0.07 at 400. The death of the steering relay cost the person no distance.
-Taking over is two round trips and 60 ms, so it passes 0.5 s at a round trip of 220 ms. The first trip only fetches the order's id, which a desk could ask for while it looks.
+| round trip, ms | 0 | 250 | 350 | 400 | 430 |
+| --- | --- | --- | --- | --- | --- |
+| from the request until confirmed, ms, at first | 60 | 560 | 760 | 860 | 940 |
+| now | 60 | 310 | 410 | 460 | 490 |
+| share driven of what was asked | 1.00 | 1.00 | 1.00 | 1.00 | 0.93 |
+
+That is one simulated robot of three, at 0.5 m/s with a camera of 15 Hz, and the same with two relays and with four. At 450 ms the first version drove 0.04. With 2% loss, a camera of 30 ms and syncs of 8 ms, it drove 1.00 at 350 ms and 0.07 at 400.
+
+## A hundred people at once
+
+They cost the other 300 robots 5%, against the same hundred under a hold. The report showed that all four relays had come to steer, where one does under the hold. So the relay had been short of processor time, and had called up its reserves.
+Two things loaded it:
+
+- **Each order sent the whole book to every robot and server,** at once and again after 15, 30 and 60 ms. A takeover now hurries only its own robot. The others get the book at most each 450 ms. With 30 takers, 90 robots received 7.1 MB, and now 0.9 MB.
+- **A driver got every frame.** A lease outlasts the loss of one frame if two gaps and the lag fit in it. So the robot sends every other frame at 15 Hz while the lag is under 220 ms, and every frame beyond that.
+  The lag is the least of late. A mean would rise with a queue that the frames themselves made, and so call for more frames.
+
+| seed | 1 | 21 | 22 |
+| --- | --- | --- | --- |
+| the others' metres in 40 s, beside a hold | 2,207 | 2,211 | 2,216 |
+| beside a hundred drivers, at first | 2,098 | | |
+| now | 2,196 | 2,208 | 2,207 |
+
+That is a loss of 0.5%, 0.1% and 0.4%. The two changes were not timed apart on this fleet. Five pictures a second would have been enough for the lease, but a command leaves only as a picture is drawn, so the stick would lag by 200 ms.
+
+## Pictures first
+
+A relay adds what a robot sends for people to the standing load of its cell and of the line, beside the heartbeats. Turns share the rest. The relay cannot tell where a desk is, and takes it to be beyond the line.
+
+On a site's own thin line, the person drove almost nothing. One cause was plain: the relay paced a picture's parts only at its sweep, and not when they were due.
+The other is that frames to far servers are paced until a short queue loses one part in nine, and a picture that meets them is lost with them. Four other robots, 8 Mbit/s with a queue of 30 ms, and seeds 1 to 8:
+
+| a picture is booked as | share driven of what was asked | the others' metres |
+| --- | --- | --- |
+| its size | 0.61 | 120 |
+| twice that, only in spacing the frames | 0.73 | 126 |
+| the same, and the picture waits for a clear line | 0.80 | 130 |
+| twice, also as standing load | 0.85 | 128 |
+| **three times** | **0.96** | **140** |
+| three times, and the picture waits | 0.98 | 137 |
+| four times | 1.00 | 135 |
+
+The others gain too, since less is lost and sent again. Making the picture wait was not worth its code. These are the means of seeds 11 to 16, with the others' metres in brackets. With nobody driving they make about 150.
+
+| what five robots share | at first | now |
+| --- | --- | --- |
+| a site's own line of 8 Mbit/s | 0.14 (139) | 0.90 (130) |
+| of 6 Mbit/s | 0.00 (20) | **0.16** (27) |
+| a customer's line of 8 Mbit/s to a hub | 1.00 (121) | 1.00 (146) |
+| of 4 Mbit/s | 0.79 (12) | 0.95 (19) |
+| a radio cell at 13 Mbit/s | 1.00 (125) | 1.00 (143) |
+| at 7 Mbit/s | 0.81 (37) | 1.00 (50) |
+
+**At 6 Mbit/s on a site's own line, the target is missed.** That queue holds 22 kB, which is less than one picture, so every message goes in parts. The line drops 20% of its bytes, and the relay's estimate of it climbs to 9 Mbit/s.
+The other robots lose over half of their metres there with no person at all. The estimate goes by delay, which a short queue hides. It should go by loss too.
+
+## Both sides of an estate
+
+The vendor and a customer each write only their own book, so neither desk could end the other's takeover. The vendor's desk could have written in the customer's book, but ids are dealt before a relay knows the robot.
+So a hub lets either side lift one kind of the other's orders: a takeover of that customer's robot.
+
+## A queue that does not forget
+
+A relay forgets a link after 5 s, and a robot that asked for help and then died left the queue. The relay now keeps its plea for an hour. But that robot may only have moved to another relay, and been helped there.
+So a desk names such robots to every relay, one that steers it answers, and the latest word stands. The last report of a relay that has fallen silent is treated in the same way.
+
+## Small things
+
+- **`base_overran` in a rescue** had nothing to do with the second jam, as was first guessed. The example's body showed it: a robot that meets the pane aslant is swung square to it at 1.3 rad/s for 0.3 s, with no turn commanded.
+  A turn now only halts the robot if it began while the robot was told to keep its speed, and had lost a quarter of it. One that lasts 0.4 s into the stop still latches. The cost: a base with one dead motor now gets three short tries.
+- **Spinning wheels** count for 2 m, in place of 10 s. A sound localiser may show no move for that far. Holding metres back until the position moves would be exact, but would bring them in lumps, and rates above the top speed.
+
+## As real processes
 
 As real processes on one machine, taking over and handing back each took about 50 ms, and a whole `leash look` 40 ms. A second look at once took 500 ms, since the robot still awaited the first desk's receipt. It now waits only for desks that the picture was sent to.
 
 Robots and relays of 505061d9 were mixed in as real processes. An old robot could be neither seen nor taken. A robot stood once both relays were old, and once it was itself put back, and in both cases the order outlasted that. The old `leash log` refused format 4.
 
-Two targets are missed:
-
-- **A person's pictures do not come first on a line.** Four other robots share a line with one driver, whose desk is beyond it. At 20 Mbit/s nobody loses. At 8 Mbit/s the person drives 35% of what was asked, and the others 20 m in place of 54.
-- **A hundred persons at once cost the other 300 robots 5.1% and 5.4%,** in two seeds, against the same hundred under a hold, with the default pool. The aim is 2%. The cause was not traced. The relay passes on 1,500 pictures a second, and each of the hundred orders goes to every robot and server.
-
 ## What is left
 
-1. Book a driver's pictures in `Airtime` before the turns, and let the relay tell the robot how many to send. A driver needs one only every 500 ms less the lag and a margin, and gets every frame. That should help with both misses.
-2. Hubs. A relay shows a desk only the robots of its key's site, but no test drives a customer's robot, and a simulated person has no customer's key.
-3. A desk with a key for a whole region reads every site each second while it has no robot. That was not tried with more than one site.
+1. A site's own line whose queue is shorter than a picture, as above.
+2. A desk on the site's own network does not cross the line, and is booked on it all the same.
+3. A desk with a key for a whole region reads every site each second while it has no robot. That was tried with only two sites.
 4. Only the main camera is shown.
-5. After a second jam in a row, a scripted rescue of the example's robot ended in the latched fault `base_overran`. That may be the known bug of robots that are moved after two blocked starts. It was not traced.
-6. The lapse after a person lets go is logged as a frame with no answer.
-7. The 10 s before a robot is found stuck still count as metres.
-8. Words. A look with another site's key waits 5 s and exits with 5, not 2. Status calls a robot that was left standing `parked`. A driver whose key is revoked still reads `driving`, beside the obstacle.
+5. A relay that restarts forgets the robots that fell silent while they waited.

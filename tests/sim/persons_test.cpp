@@ -105,6 +105,48 @@ TEST(Persons, GetEveryFrameOnlyWhereTheLeaseIsShort) {
   EXPECT_NEAR(each_s(190), 15, 0.5);
 }
 
+// The mean speed of a robot that shares its site's line with four others.
+double m_s_on_line(int mbit_s, double others_metres) {
+  double m_s = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Rescue run(fmt::format("seed = {}\nplaces = [{{name = 'zone'}}, {{name = 'shop', relays "
+                                 "= 2, line_mbit_s = {}}}]",
+                                 seed, mbit_s) +
+                     R"(
+      duration_s = 40
+      paths = [{between = ["shop", "zone"], round_trip_ms = 20}]
+      robots = [{name = "pickers", place = "shop", count = 1}, {name = "others", place = "shop", count = 4}]
+      servers = [{place = "zone", count = 8, median_ms = 120}]
+    )" + person("ana", "at_s = 10\nplace = 'zone'\ndelay_ms = 20"));
+    m_s += run.mean_m_s(15s, 50s) / 4;
+    EXPECT_GT(run.report.groups.at("others").metres, others_metres);
+  }
+  return m_s;
+}
+
+TEST(Persons, ComeFirstOnAThinLine) { EXPECT_LT(m_s_on_line(8, 60), 0.8 * -0.3); }
+
+TEST(Persons, DISABLED_ComeFirstOnALineWhoseQueueIsShorterThanAPicture) {
+  EXPECT_LT(m_s_on_line(6, 5), 0.8 * -0.3);
+}
+
+TEST(Persons, WhoTakeManyRobotsAtOnceSendTheirOrdersToTheOthersOnlyAFewTimes) {
+  const Rescue run(R"(
+    warmup_s = 0
+    duration_s = 4
+    relays.count = 2
+    robots = [{name = "pickers", count = 30}, {name = "others", count = 60}]
+    servers = [{count = 10}]
+    persons = [{target = "pickers", at_s = 2}])");
+  const records::Reader reader = run.records();
+  for (const records::Usage& node : reader.hosts().at(0).usage) {
+    if (node.node.starts_with("others")) {
+      EXPECT_LT(node.received_bytes, 40'000) << node.node;
+    }
+  }
+  EXPECT_NEAR(run.mean_m_s(3500ms, 4s), -0.3, 0.005);
+}
+
 constexpr std::string_view kShops = R"(
   warmup_s = 0
   duration_s = 30

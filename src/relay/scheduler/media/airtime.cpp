@@ -69,6 +69,9 @@ constexpr double kLeftForRetries = 0.3;
 constexpr double kBookedOfUnnamed = 0.85;
 constexpr double kLeastShare = 0.02;
 constexpr double kPicturesFadeS = 1;
+// A picture takes three times its size of the line. Frames are paced until a short queue drops
+// some, and a picture that meets them is lost with them (journal/takeover.md).
+constexpr double kPictureMbitForAByte = 3 * 8e-6;
 constexpr int kSweepsInLacking = 30;
 
 // Of a request. The goal image crosses the radio once, and the line each time.
@@ -234,7 +237,7 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
 
 void Airtime::on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown) {
   robot.air.pictures_bytes_s += static_cast<double>(bytes) / kPicturesFadeS;
-  if (is_shown) robot.air.line->on_sent(now, 8e-6 * static_cast<double>(bytes));
+  if (is_shown) robot.air.line->on_sent(now, kPictureMbitForAByte * static_cast<double>(bytes));
 }
 
 void Airtime::on_offer(const ServerLink& server) {
@@ -271,7 +274,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
     air.pictures_bytes_s = air.pictures_bytes_s < 1 ? 0 : kept * air.pictures_bytes_s;
     cell.heartbeats += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
-    pictures_mbit_s_ += 8e-6 * air.pictures_bytes_s;
+    pictures_mbit_s_ += kPictureMbitForAByte * air.pictures_bytes_s;
     if (robot.wanting(now)) ++cell.robots_wanting;
     excuse_jam(robot);
     air.lift_ration();
