@@ -1,6 +1,6 @@
 // Loads a real archive, in a process of its own on four cores, with robots that speak its protocol:
 //
-//   log_day /tmp/log 3 500 4
+//   log_day /tmp/log 3 500 13
 //   archive_load /tmp/log EMPTY_FOLDER DRIVING BEHIND SECONDS
 //
 // Those that drive write 100 MB a day, and call as real robots do. Those that are behind send the

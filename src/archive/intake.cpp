@@ -8,7 +8,6 @@
 #include "log/images/clips.h"
 #include "log/read/history.h"
 #include "log/read/old_formats.h"
-#include "log/read/reader.h"
 
 namespace leash::archive {
 namespace {
@@ -43,6 +42,7 @@ Result<Reply::Kind> Intake::take(const Request& request) {
 
 Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_.reset();
+  ending_.reset();
   offer_ = offer;
   if (log::parse_clip({offer.name()})) return take_clip(offer);
   if (const Result<> valid = retention::check_segment({offer.name(), offer.bytes()}); !valid) {
@@ -196,7 +196,7 @@ Result<> Intake::list(const log::Segment& segment, bool found) {
   }
   // One from the middle of a listed boot changes nothing.
   if (!listed.lists(segment) || segment.number == listed.find(segment.boot)->last)
-    news |= listed.add(disk_, segment, found);
+    news |= listed.add(disk_, segment, found, ending_ ? &*ending_ : nullptr);
   return news ? listed.write(disk_) : Result<>();
 }
 
@@ -219,15 +219,10 @@ bool Intake::holds_offer(const std::string& name) {
 
 void Intake::look_for_damage() {
   if (segment_.name != offer_.name()) warn_("kept a second, different copy as " + segment_.name);
-  struct : log::Visitor {
-    void on_damage(const log::Damage& damage) override {
-      if (what.empty()) what = damage.what;
-    }
-    std::string what;
-  } first;
-  if (log::Reader(disk_, first).read({&segment_, 1}) && !first.what.empty()) {
-    warn_(fmt::format("{} came damaged, so check the robot's disk: {}", segment_.name, first.what));
-  }
+  ending_ = log::read_ending(disk_, segment_);
+  if (ending_->damage.empty()) return;
+  warn_(fmt::format("{} came damaged, so check the robot's disk: {}", segment_.name,
+                    ending_->damage));
 }
 
 }  // namespace leash::archive

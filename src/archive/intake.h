@@ -10,6 +10,7 @@
 
 #include "io/warnings.h"
 #include "log/read/manifest.h"
+#include "log/read/outline.h"
 #include "retention/transfer.h"
 
 namespace leash::archive {
@@ -55,6 +56,7 @@ class Intake {
   io::Warn warn_;
   Offer offer_;
   log::Segment segment_;                   // The offer's, under the name that it gets here.
+  std::optional<log::Ending> ending_;      // Of that segment, if it has just come.
   std::optional<log::Manifest> manifest_;  // Nothing else writes it during a conversation.
   std::unique_ptr<io::File> incoming_;
   std::uint64_t bytes_to_come_ = 0;

@@ -6,13 +6,14 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <list>
-#include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "archive/intake.h"
 #include "base/try.h"
 #include "host/common_config.h"
 #include "io/disk/descriptor.h"
+#include "io/disk/durability.h"
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
 #include "log/images/clips.h"
@@ -20,11 +21,11 @@
 namespace leash::archive {
 namespace {
 
-constexpr std::size_t kMaxSessions = 300;
 constexpr std::size_t kDescriptorsOfASession = 3;
 // Beside a socket for each site.
 constexpr std::size_t kOtherDescriptors = 64;
-constexpr std::size_t kDiskThreads = 8;
+// They mostly wait for syncs, of which a disk does many at once.
+constexpr std::size_t kDiskThreads = 64;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
 // An archive that has just started has yet to hear a relay. A robot that it refused for that would
@@ -86,8 +87,10 @@ class Service::Sessions {
 
   Result<std::uint16_t> start() try {
     root_ = TRY(io::make_disk(config_.folder));
+    volume_.emplace(config_.folder);
     close_old_folders(config_.folder);
     io::listen(acceptor_, TRY(io::resolve_address(config_.listen)));
+    retention::fit_tunnels(acceptor_.native_handle());
     io::accept_each(acceptor_, [this](io::tcp::socket socket) { greet(std::move(socket)); });
     return acceptor_.local_endpoint().port();
   } catch (const boost::system::system_error& error) {
@@ -103,7 +106,7 @@ class Service::Sessions {
   [[nodiscard]] std::size_t most_sessions() const {
     const std::size_t taken = std::min(descriptors_, config_.region.size() + kOtherDescriptors);
     return std::clamp<std::size_t>((descriptors_ - taken) / kDescriptorsOfASession, 1,
-                                   kMaxSessions);
+                                   config_.most_sessions);
   }
 
   void greet(io::tcp::socket socket) {
@@ -111,7 +114,9 @@ class Service::Sessions {
       // Strangers who only connect must not keep robots out. A robot turned away calls again.
       const auto stranger = std::ranges::find_if(
           sessions_, [](const Connection& one) { return !one.proven && !one.closed; });
-      if (stranger == sessions_.end()) return;
+      if (stranger == sessions_.end())
+        return warn(
+            fmt::format("it is full with {} robots, so others call again", most_sessions()));
       stranger->close();
     }
     boost::system::error_code gone;
@@ -149,18 +154,22 @@ class Service::Sessions {
         config_.region.empty() ? customer : keyring_for(session->claim).site.name;
     session->folder = config_.folder / site /
                       folder_name(name.substr(customer.empty() ? 0 : customer.size() + 1));
-    for (Connection& earlier : sessions_) {
-      if (earlier.proven && earlier.folder == session->folder) earlier.close();
-    }
+    if (Connection* earlier = std::exchange(proven_[session->folder], &*session)) earlier->close();
     session->proven = true;
     listen_to(session);
+  }
+
+  void end(Handle session) {
+    const auto latest = proven_.find(session->folder);
+    if (latest != proven_.end() && latest->second == &*session) proven_.erase(latest);
+    sessions_.erase(session);
   }
 
   void listen_to(Handle session) {
     session->channel.receive([this, session](const Result<std::string>& message) {
       Request request;
       if (!message || !request.ParseFromString(*message)) {
-        sessions_.erase(session);
+        end(session);
       } else {
         consider(session, std::move(request));
       }
@@ -168,7 +177,7 @@ class Service::Sessions {
   }
 
   void consider(Handle session, Request request) {
-    if (session->closed) return void(sessions_.erase(session));
+    if (session->closed) return end(session);
     if (loop_.clock().now() < started_ + kFirstWordWithin && !vouch_(session->claim)) {
       session->pause.emplace(loop_, [this, session, request] { consider(session, request); });
       return session->pause->set(started_ + kFirstWordWithin);
@@ -209,11 +218,14 @@ class Service::Sessions {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
     const std::filesystem::path& folder = session.folder;
-    TRY(root_->settle("."));  // Its volume may have been unmounted.
+    TRY(volume_->check_mounted());
+    std::error_code error;
+    const bool is_new = !exists(folder, error) && !error;
+    if (is_new) TRY(root_->settle("."));  // The archive's own folder may have gone too.
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
     const bool only_asks =
         request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();
-    if (std::error_code error; only_asks && !exists(folder, error) && !error) return Reply::WANTED;
+    if (only_asks && is_new) return Reply::WANTED;
     session.disk = TRY(io::make_disk(folder));
     const auto tell = [this, name](const std::string& what) {
       loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
@@ -224,6 +236,7 @@ class Service::Sessions {
   void answer(Handle session, const Result<Reply::Kind>& outcome) {
     Reply reply;
     reply.set_kind(outcome.value_or(Reply::REFUSED));
+    reply.set_crowded(2 * proven_.size() > most_sessions());
     if (!outcome) {
       reply.set_why(outcome.error().message);
       warn(fmt::format("refused {}: {}", session->claim.identity.name, reply.why()));
@@ -231,7 +244,7 @@ class Service::Sessions {
     session->channel.send(reply.SerializeAsString(),
                           [this, session, goes_on = outcome.has_value()](const Result<>& sent) {
                             if (sent && goes_on) return listen_to(session);
-                            sessions_.erase(session);
+                            end(session);
                           });
   }
 
@@ -244,7 +257,9 @@ class Service::Sessions {
   const Instant started_ = loop_.clock().now();
   io::Warnings warnings_;
   std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
-  std::map<std::string, std::uint64_t> taken_today_;
+  std::optional<io::Volume> volume_;
+  std::unordered_map<std::string, Connection*> proven_;  // The latest for each folder.
+  std::unordered_map<std::string, std::uint64_t> taken_today_;
   Instant day_ends_ = Instant::min();
   std::list<Connection> sessions_;  // Oldest first.
   io::tcp::acceptor acceptor_{loop_.context()};

@@ -24,6 +24,7 @@ struct ServiceConfig {
   std::vector<std::string> relays;
   // More than a robot sends at its default rate, and a bound on what a stolen key can.
   std::uint64_t bytes_per_robot_day = 8'000'000'000;
+  std::size_t most_sessions = 8000;  // Or as many as there are descriptors for.
   io::Region region;  // In place of `keyring` and `relays`, if the file is a folder of keyrings.
 };
 

@@ -18,19 +18,21 @@ constexpr std::size_t kChecksPerCall = 4;
 
 }  // namespace
 
-Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
+Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended,
+                       const std::function<bool()>& go_on) {
   trouble_ = {};
-  awaits_seal_ = false;
+  awaits_seal_ = has_backlog_ = false;
   just_read_back_.clear();
-  TRY(copy_and_delete(archive, log_has_ended));
-  if (archive == nullptr || !(check_is_due_ || log_has_ended)) return trouble_;
+  TRY(copy_and_delete(archive, log_has_ended, go_on));
+  if (archive == nullptr || has_backlog_ || !(check_is_due_ || log_has_ended)) return trouble_;
   const std::uint64_t known_losses = losses_;
   TRY(check(*archive));
-  if (losses_ != known_losses) TRY(copy_and_delete(archive, log_has_ended));
+  if (losses_ != known_losses) TRY(copy_and_delete(archive, log_has_ended, go_on));
   return trouble_;
 }
 
-Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
+Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended,
+                                   const std::function<bool()>& go_on) {
   std::vector<log::Segment> segments = TRY(log::list_history(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
@@ -59,6 +61,11 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended) {
   std::size_t in_turn = expired;
   for (std::size_t i = 0; i < sealed.size(); ++i) {
     const log::Segment& segment = sealed[i];
+    if (archive != nullptr && is_new(segment) && i + 1 < sealed.size() && !go_on()) {
+      has_backlog_ = true;
+      in_turn = 0;
+      continue;
+    }
     const bool goes = i + kAlwaysKept < segments.size() &&
                       (i < in_turn || (archive != nullptr && hours_left() < kRoomWanted.count()));
     for (const io::FileInfo& file : segment.files()) {

@@ -1,6 +1,7 @@
 // Decides which of a robot's segments go to the archive, and which may be deleted.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <span>
 #include <string>
@@ -29,8 +30,13 @@ class Archiver {
   // Blocks. A segment that cannot be read holds up no other. It then sends what is new in the open
   // segment, which counts as sealed if `log_has_ended` and its writer has closed it. After a new
   // segment, and at the end, it checks its copies. If the archive has lost one, it offers all
-  // again.
-  Result<> run(ArchiveLink* archive, bool log_has_ended = false);
+  // again. Once `go_on` says no, it sends only the last sealed segment and the open one.
+  Result<> run(
+      ArchiveLink* archive, bool log_has_ended = false,
+      const std::function<bool()>& go_on = [] { return true; });
+
+  // Whether the last run() left segments unsent for that.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
 
   // Whether the last run() failed because the log had ended, but its writer had not closed it.
   [[nodiscard]] bool awaits_seal() const { return awaits_seal_; }
@@ -50,7 +56,8 @@ class Archiver {
   // One with a bad sector is salvaged. It stays, since that sector may yet be read.
   enum class Copy : std::uint8_t { kSkipped, kSalvaged, kHeld };
 
-  Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended);
+  Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended,
+                           const std::function<bool()>& go_on);
   // Asks for all copies by size, and if a check is due, for a few by checksum.
   Result<> check(ArchiveLink& archive);
   // Skipped if the trouble is this segment's own. An error if it is the archive's.
@@ -78,6 +85,7 @@ class Archiver {
   Rota rota_;
   std::set<std::string> just_read_back_;  // By the archive, in the present run().
   bool awaits_seal_ = false;
+  bool has_backlog_ = false;
   bool check_is_due_ = false;
   std::uint64_t checks_ = 0;
   bool trusts_sizes_ = true;

@@ -1,6 +1,7 @@
 #include "retention/channel.h"
 
 #include <netinet/ip.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -14,6 +15,8 @@ using boost::system::error_code;
 
 // Only this suite: under one with certificates, a stranger could pose as the archive and confirm.
 constexpr const char* kSuite = "ECDHE-PSK-CHACHA20-POLY1305";
+// Otherwise the host's openssl.cnf chooses, and P-384 takes 25 times as long.
+constexpr const char* kCurves = "X25519:P-256:P-384";
 constexpr Duration kHandshakeWithin = 10s;
 
 // No key serves two protocols.
@@ -49,15 +52,22 @@ asio::ssl::context& TlsChannel::context() {
     asio::ssl::context made(asio::ssl::context::tlsv12);
     SSL_CTX* const native = made.native_handle();
     const bool pinned = SSL_CTX_set_cipher_list(native, kSuite) == 1 &&
+                        SSL_CTX_set1_groups_list(native, kCurves) == 1 &&
                         SSL_CTX_set_max_proto_version(native, TLS1_2_VERSION) == 1;
     assert(pinned);
-    SSL_CTX_set_options(native, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+    SSL_CTX_set_options(
+        native, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
     SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
     SSL_CTX_set_psk_client_callback(native, robot_key);
     SSL_CTX_set_psk_server_callback(native, archive_key);
     return made;
   }());
   return shared;
+}
+
+void fit_tunnels(int socket) {
+  const int segment_bytes = 1280 - 40 - 20;  // After IPv6's header, and TCP's.
+  setsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, sizeof segment_bytes);
 }
 
 TlsChannel::TlsChannel(io::Loop& loop, io::tcp::socket socket, Duration message_within)
@@ -83,6 +93,9 @@ auto TlsChannel::within(Duration limit, Done done) {
 void TlsChannel::connect(const io::Address& address, Done done) {
   close();
   why_.clear();
+  error_code seen_by_the_connect;
+  stream_.next_layer().open(io::endpoint_of(address).protocol(), seen_by_the_connect);
+  fit_tunnels(stream_.next_layer().native_handle());
   stream_.next_layer().async_connect(io::endpoint_of(address),
                                      within(kHandshakeWithin, std::move(done)));
 }

@@ -12,6 +12,9 @@
 
 namespace leash::retention {
 
+// Keeps a TCP socket's packets within 1,280 bytes both ways, as those of frames are.
+void fit_tunnels(int socket);
+
 // It does one thing at a time, and calls back once for each, with an error if the peer takes too
 // long. Destroy it in such a callback, between things, or when its loop will not run again.
 class TlsChannel {

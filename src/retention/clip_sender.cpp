@@ -1,5 +1,6 @@
 #include "retention/clip_sender.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/quotes.h"
@@ -10,7 +11,6 @@ namespace leash::retention {
 
 Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& go_on) {
   const std::vector<log::ClipFile> clips = TRY(log::list_clips(disk_));
-  if (!clips.empty()) states_.erase(states_.begin(), states_.lower_bound(clips.front().name));
   Result<> trouble;  // A file's own.
   while (true) {
     for (const log::ClipFile& clip : clips) {
@@ -31,6 +31,20 @@ Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& 
     if (due_ == Check::kNone) return trouble.map([] { return false; });
     TRY(check(archive, clips));
   }
+}
+
+std::uint32_t ClipSender::count_unarchived() {
+  const Result<std::vector<log::ClipFile>> clips = log::list_clips(disk_);
+  if (!clips) return unarchived_;
+  std::map<std::string, State> gone = std::exchange(states_, {});
+  for (const log::ClipFile& clip : *clips) {
+    const auto known = gone.extract(clip.name);
+    if (clip.bytes > 0 && !clip.is_second_copy())
+      states_[clip.name] = known ? known.mapped() : State::kNew;
+  }
+  unarchived_ +=
+      std::ranges::count_if(gone, [](const auto& clip) { return clip.second != State::kHeld; });
+  return unarchived_;
 }
 
 Result<> ClipSender::check(ArchiveLink& archive, std::span<const log::ClipFile> clips) {

@@ -28,6 +28,8 @@ class ClipSender {
   // True if some is left to send. A file that cannot be read holds up no other, and is tried again
   // at the next check.
   Result<bool> run(ArchiveLink& archive, const std::function<bool()>& go_on);
+  // Counts those that were deleted before the archive was known to have them. Call it between runs.
+  std::uint32_t count_unarchived();
   // How many the archive has been found to have lost or damaged.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
 
@@ -45,6 +47,7 @@ class ClipSender {
   std::map<std::string, State> states_;
   Check due_ = Check::kNone;
   std::uint64_t losses_ = 0;
+  std::uint32_t unarchived_ = 0;
   Request offer_;  // Of the file that is under way.
   std::uint64_t sent_ = 0;
 };

@@ -204,6 +204,10 @@ void Custodian::set_key(const io::NodeKey& key) {
   key_ = key;
 }
 
+Duration Custodian::behind(Instant now) const {
+  return settings_.archive.empty() ? 0s : std::max<Duration>(now - all_archived_at_.load(), 0s);
+}
+
 void Custodian::write_images(io::Disk& disk, BootId boot, const CustodySettings& settings,
                              Images& inbox, LooseThread::Tether& tether) {
   const std::stop_token stop = tether.stop();
@@ -259,10 +263,21 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped, patience);
+      clips_unarchived_ = clip_sender.count_unarchived();
     }
     const std::uint64_t checks = archiver.checks();
     const std::uint64_t losses = archiver.losses();
-    const Result<> tended = archiver.run(link.get(), is_last);
+    // A backlog waits for other robots' newest records, and for frames unless the disk is short.
+    const auto has_room = [&] {
+      const bool spares_air =
+          began < air_short_until_.load() && archiver.hours_left() > Archiver::kRoomWanted.count();
+      return !link->is_crowded() && !spares_air;
+    };
+    const Result<> tended = archiver.run(link.get(), is_last, [&] {
+      return is_last || (io::system_clock().now() < began + settings_.period / 2 && has_room());
+    });
+    if (tended && !archiver.has_backlog()) all_archived_at_ = began;
+    const bool goes_on = tended && archiver.has_backlog() && has_room();
     // Clips are checked whenever segments are.
     using Check = ClipSender::Check;
     if (archiver.checks() != checks)
@@ -307,7 +322,7 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     }
     if (is_last) phase_ = Phase::kFinished;
     phase_changed_.notify_all();
-    if (has_more) continue;
+    if (has_more || goes_on) continue;
     // Robots that started together should not all call together.
     Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
     if (is_first_failure) pause = pause / 2 - took;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "config/document.h"
+#include "io/clock.h"
 #include "io/disk/disk.h"
 #include "io/warnings.h"
 #include "keys/keys.h"
@@ -72,6 +73,10 @@ class Custodian {
   void keep_clip(Incident incident);
   void set_key(const io::NodeKey& key);
 
+  // These two are as in wire::Telemetry, and 0 with no archive.
+  [[nodiscard]] Duration behind(Instant now) const;
+  [[nodiscard]] std::uint32_t clips_unarchived() const { return clips_unarchived_; }
+
  private:
   struct Images {
     std::mutex mutex;  // The thread of low priority never holds this one.
@@ -103,6 +108,8 @@ class Custodian {
   io::Warnings warnings_;
 
   std::atomic<Instant> air_short_until_ = Instant::min();
+  std::atomic<Instant> all_archived_at_ = io::system_clock().now();
+  std::atomic<std::uint32_t> clips_unarchived_ = 0;
   std::unique_ptr<ClipThread> clips_;
   LooseThread image_thread_;
   std::jthread segment_thread_;

@@ -27,6 +27,7 @@ class TlsLink final : public ArchiveLink {
     });
   }
   [[nodiscard]] bool has_failed() const override { return has_failed_; }
+  [[nodiscard]] bool is_crowded() const override { return is_crowded_; }
 
  private:
   // Starts something on the loop, and runs the loop until that is done.
@@ -57,8 +58,8 @@ class TlsLink final : public ArchiveLink {
     const Result<> proven = await([&](auto done) { channel_.prove(key_, done); });
     if (proven) return {};
     return fail(
-        "the handshake failed ({}); check that its keyring issued this robot's key, and has not "
-        "revoked it",
+        "the handshake failed ({}); its own log says whether it is full. If not, check that its "
+        "keyring issued this robot's key, and has not revoked it",
         proven.error().message);
   }
 
@@ -73,6 +74,7 @@ class TlsLink final : public ArchiveLink {
     Reply reply;
     if (!reply.ParseFromString(bytes)) return fail("its reply makes no sense");
     if (reply.kind() == Reply::REFUSED) return fail("it refuses: {}", reply.why());
+    is_crowded_ = reply.crowded();
     return reply.kind();
   }
 
@@ -80,6 +82,7 @@ class TlsLink final : public ArchiveLink {
   io::NodeKey key_;
   double bytes_per_s_;
   bool has_failed_ = false;
+  bool is_crowded_ = false;
   io::Loop loop_;
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;

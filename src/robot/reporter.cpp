@@ -67,6 +67,11 @@ void Reporter::set_plea(Instant now, const std::optional<wire::Plea>& plea) {
   *telemetry_.mutable_plea() = *plea;
 }
 
+void Reporter::set_archiving(Archiving archiving) {
+  telemetry_.set_archive_behind_s(archiving.behind / 1s);
+  telemetry_.set_clips_unarchived(archiving.clips_unarchived);
+}
+
 void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free) {
   telemetry_.set_log_bytes_written(bytes_written);
   telemetry_.set_log_bytes_free(bytes_free);

@@ -18,6 +18,12 @@ namespace leash::robot {
 // What each frame says in place of a heartbeat.
 wire::Progress progress_of(Instant now, const Pilot& pilot);
 
+// As in wire::Telemetry.
+struct Archiving {
+  Duration behind{};
+  std::uint32_t clips_unarchived = 0;
+};
+
 class Reporter {
  public:
   Reporter(Instant now, const Pilot& pilot) : pilot_(pilot), next_telemetry_(now) {}
@@ -28,6 +34,7 @@ class Reporter {
   void set_fix(const std::optional<Fix>& fix) { fix_ = fix; }
   void set_note(std::string_view note);
   void set_restraints(std::string_view words);
+  void set_archiving(Archiving archiving);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
   void set_measured(std::optional<double> metres);
   void set_plea(Instant now, const std::optional<wire::Plea>& plea);

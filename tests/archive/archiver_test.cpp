@@ -101,6 +101,32 @@ struct Site {
   std::optional<DirectLink> link;
 };
 
+TEST(Archiving, SendsTheNewestRecordsWhenTheBacklogsTurnIsOver) {
+  Site site;
+  Archiver archiver(site.robot, kRunning, 0s);
+  const auto run_with_time_for = [&](int segments) {
+    return archiver.run(&site.link.emplace(site.archive), false, [&] { return segments-- > 0; });
+  };
+  ASSERT_TRUE(run_with_time_for(0));
+  EXPECT_TRUE(archiver.has_backlog());
+  EXPECT_THAT(segments_of(site.archive), ElementsAre(testing::Key(name_of(4))));
+  EXPECT_TRUE(files_of(site.archive).contains(log::segment_name(5, kRunning, log::kOpenVariant)));
+  EXPECT_TRUE(files_of(site.robot) == five_boots());
+
+  ASSERT_TRUE(run_with_time_for(2));
+  EXPECT_TRUE(archiver.has_backlog());
+  site.expect_nothing_lost();
+  ASSERT_TRUE(run_with_time_for(1));
+  EXPECT_FALSE(archiver.has_backlog());
+  site.expect_finished();
+  const std::vector<log::Segment> history = log::list_history(site.archive).value();
+  ASSERT_EQ(history.size(), 5);
+  for (std::size_t i = 0; i < history.size(); ++i) {
+    EXPECT_EQ(history[i].number, i + 1);
+    EXPECT_EQ(history[i].missing_after, "");
+  }
+}
+
 TEST(Archiving, CopiesWhatIsSealedAndDeletesWhatIsConfirmed) {
   Site site;
   ASSERT_TRUE(site.run());

@@ -327,6 +327,24 @@ bool send_all(ClipSender& sender, io::Disk& archive) {
   return false;
 }
 
+TEST_F(Clips, ThatAreDeletedBeforeTheArchiveHasThemAreCounted) {
+  boot();
+  io::MemoryDisk archive;
+  ClipSender sender(card_);
+  for (const bool is_sent : {true, false}) {
+    ASSERT_TRUE(mark());
+    film(40s, 500);
+    const std::vector<log::ClipFile> clips = log::list_clips(card_).value();
+    ASSERT_THAT(clips, SizeIs(Ge(1)));
+    EXPECT_EQ(sender.count_unarchived(), 0);
+    if (is_sent) {
+      ASSERT_TRUE(send_all(sender, archive));
+    }
+    for (const log::ClipFile& clip : clips) ASSERT_TRUE(card_.remove(clip.name));
+    EXPECT_EQ(sender.count_unarchived(), is_sent ? 0 : clips.size());
+  }
+}
+
 TEST_F(Clips, AreSentAgainIfTheArchiveHasLostOrDamagedThem) {
   boot();
   ASSERT_TRUE(mark());

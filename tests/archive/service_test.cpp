@@ -239,6 +239,7 @@ TEST_F(Archive, BoundsWhatOneKeyCanStore) {
 }
 
 TEST_F(Archive, ServesRobotsWhileIdleConnectionsFillIt) {
+  config.most_sessions = 300;
   start();
   const io::SocketAddress to = io::to_socket_address(io::parse_address(address).value());
   std::vector<int> idle(320);
@@ -248,6 +249,33 @@ TEST_F(Archive, ServesRobotsWhileIdleConnectionsFillIt) {
   }
   EXPECT_EQ(run(key), "done");
   for (const int fd : idle) close(fd);
+}
+
+TEST_F(Archive, WhileItIsCrowdedARobotSendsOnlyItsNewestRecords) {
+  config.most_sessions = 3;
+  const io::NodeKey others = issue("pickers:8");
+  start();
+  auto other = make_link(address, others, kUnpaced, {});
+  const Request question = retention::offer_of({log::segment_name(1, BootId{1})});
+  ASSERT_TRUE(other->ask(question));
+  const auto has = [&](std::uint64_t number) {
+    return exists(config.folder / "pickers:7" / log::segment_name(number, BootId{number}));
+  };
+  const Instant began = io::system_clock().now();
+  Custodian custodian(
+      lent(disk), BootId{4},
+      {.archive = address, .bytes_per_s = kUnpaced, .keep = std::chrono::days(30), .period = 100ms},
+      key, [](const std::string&) {});
+  const auto comes = [&](std::uint64_t number) {
+    for (int i = 0; i < 3000 && !has(number); ++i) std::this_thread::sleep_for(10ms);
+    return has(number);
+  };
+  ASSERT_TRUE(comes(3));
+  // It may have begun the oldest before it was told.
+  EXPECT_FALSE(has(2));
+  EXPECT_GT(custodian.behind(began + 1h), 59min);
+  other.reset();
+  EXPECT_TRUE(comes(1) && comes(2));
 }
 
 TEST_F(Archive, IsSentNoMoreThanTheRate) {

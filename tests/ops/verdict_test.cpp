@@ -383,6 +383,16 @@ TEST_F(Verdict, OneTroubleOfARobotHidesNoOther) {
   EXPECT_EQ(status["robots_in_trouble"]["count"], 1);
 }
 
+TEST_F(Verdict, NamesARobotWhoseRecordsOrClipsTheArchiveLacks) {
+  robot(0).mutable_telemetry()->set_archive_behind_s(70);
+  robot(1).mutable_telemetry()->set_clips_unarchived(2);
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_THAT(next()["robots_with_notes"].dump(), HasSubstr("deleted 2 clip files"));
+  robot(0).mutable_telemetry()->set_archive_behind_s(600);
+  EXPECT_EQ(next_verdict(), "warning log_behind");
+  EXPECT_THAT(words_, HasSubstr("a10: the archive has lacked some of its records for 10 min"));
+}
+
 TEST_F(Verdict, TheDeadAndTheSignedOffOutlastTheirRelaysRestart) {
   now_ += 20s;
   relay(1).mutable_robots(0)->set_silent_ms(20'000);

@@ -65,6 +65,7 @@ void Control::enter(const Event& event) {
     robot_->pilot().on_timed_stop(board_.now(), stop);
   }
   if (options_.measured_m) robot_->set_measured(options_.measured_m());
+  if (options_.archiving) robot_->set_archiving(options_.archiving());
   const std::optional<robot::Fix> fix = whereabouts_.fix(board_.now());
   robot_->set_fix(fix);
   if (options_.on_unseen) options_.on_unseen(whereabouts_.unseen_m());

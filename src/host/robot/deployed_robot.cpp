@@ -285,6 +285,9 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
     return fmt::to_string(fmt::join(restraints_.standing(only_at_rest), "; "));
   };
   options.measured_m = [this] { return base_.measured_m(); };
+  options.archiving = [this] {
+    return robot::Archiving{custodian_.behind(loop_.clock().now()), custodian_.clips_unarchived()};
+  };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.on_unseen = [this](double metres) { unseen_m_ = metres; };

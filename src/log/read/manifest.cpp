@@ -58,9 +58,10 @@ Result<> Manifest::write(io::Disk& disk) const {
   return disk.rename(kNextManifest, kManifestName);
 }
 
-bool Manifest::add(io::Disk& disk, const Segment& segment, bool found) {
+bool Manifest::add(io::Disk& disk, const Segment& segment, bool found, const Ending* ending) {
   const Extent extent = read_reach(disk, segment);
-  const std::optional<WallTime> time = read_ending(disk, segment).time();
+  const std::optional<WallTime> time =
+      ending != nullptr ? ending->time() : read_ending(disk, segment).time();
   return add(Entry{BootId{extent.boot()}, extent.segment(), extent.segment(), extent.records(),
                    extent.ticks_run(), time.value_or(WallTime()).time_since_epoch() / 1ms, found});
 }

@@ -21,6 +21,8 @@ inline constexpr const char* kIncomingName = "incoming.part";
 inline constexpr std::string_view kSentExtension = ".sent";
 std::string sent_name(const Segment& segment);
 
+struct Ending;
+
 class Manifest {
  public:
   struct Entry {
@@ -40,8 +42,9 @@ class Manifest {
   // Atomic, and durable on return.
   Result<> write(io::Disk& disk) const;
 
-  // Reads how far the segment reaches. False if that changes nothing.
-  bool add(io::Disk& disk, const Segment& segment, bool found);
+  // Reads how far the segment reaches, and its `ending` unless that is given. False if that changes
+  // nothing.
+  bool add(io::Disk& disk, const Segment& segment, bool found, const Ending* ending = nullptr);
   [[nodiscard]] const Entry* find(BootId boot) const;
   [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }

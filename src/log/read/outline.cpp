@@ -81,6 +81,9 @@ Ending read_ending(io::Disk& disk, Segment segment) {
     void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) override {
       ending.torn = true;
     }
+    void on_damage(const Damage& damage) override {
+      if (ending.damage.empty()) ending.damage = damage.what;
+    }
     void on_cut_short() override { ending.cut_short = true; }
     void on_ticks_run(Tick ticks_run) override {
       ending.tick = ticks_run;
@@ -113,15 +116,14 @@ Extent read_reach(io::Disk& disk, const Segment& segment) {
   Extent extent;
   extent.set_boot(static_cast<std::uint64_t>(segment.boot));
   extent.set_segment(segment.number);
-  const auto read_from = [&](std::uint64_t offset) {
-    BatchScanner scanner(disk, segment.name, offset);
+  for (const std::uint64_t tail : {kTailBytes / 32, kTailBytes, segment.bytes}) {
+    BatchScanner scanner(disk, segment.name, segment.bytes - std::min(tail, segment.bytes));
     while (scanner.next()) {
       extent.set_records(scanner.batch().first_record() + scanner.batch().records_size());
       extent.set_ticks_run(scanner.batch().ticks_run());
     }
-  };
-  if (segment.bytes > kTailBytes) read_from(segment.bytes - kTailBytes);
-  if (extent.records() == 0) read_from(0);
+    if (extent.records() > 0) break;
+  }
   return extent;
 }
 

@@ -61,6 +61,7 @@ struct Ending {
   bool torn = false;
   bool cut_short = false;  // Its end is known to be lost.
   Summary summary;
+  std::string damage;  // The first that was found, in words.
 
   // Absent if the wall clock had not been set.
   [[nodiscard]] std::optional<WallTime> time() const { return set_time(tick, tick_zero); }

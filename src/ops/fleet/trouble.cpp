@@ -269,6 +269,15 @@ std::optional<Trouble> lack_of_disk(const RobotState& robot) {
   return Trouble{&robot, Trouble::kDiskLow, "its disk is full in " + rough_time(left_s)};
 }
 
+std::optional<Trouble> unarchived_log(const RobotState& robot) {
+  constexpr std::uint32_t kBehindAfterS = 180;
+  const std::uint32_t behind_s = robot.telemetry().archive_behind_s();
+  if (behind_s < kBehindAfterS) return {};
+  return Trouble{
+      &robot, Trouble::kLogBehind,
+      fmt::format("the archive has lacked some of its records for {}", rough_time(behind_s))};
+}
+
 std::optional<Trouble> silent_radio(const RobotState& robot) {
   const std::uint32_t silent = robot.telemetry().silent_interfaces();
   if (silent == 0) return {};
@@ -349,6 +358,10 @@ std::vector<std::string> notes_of(const RobotState& robot) {
                                 counted(telemetry.timed_stops(), "timed stop"),
                                 telemetry.slowest_stop_ms(), telemetry.last_stop_ms()));
   }
+  if (telemetry.clips_unarchived() > 0) {
+    notes.push_back(fmt::format("deleted {} before the archive had confirmed them",
+                                counted(telemetry.clips_unarchived(), "clip file")));
+  }
   if (telemetry.missed_ticks() > 0) {
     notes.push_back(
         fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick")));
@@ -380,6 +393,7 @@ std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Ve
   }
   add(lack_of_disk(robot));
   add(silent_radio(robot));
+  add(unarchived_log(robot));
   return troubles;
 }
 

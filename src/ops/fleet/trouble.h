@@ -27,11 +27,12 @@ struct Trouble {
     kOnFallback,
     kCreeping,
     kDiskLow,
-    kRadioDown
+    kRadioDown,
+    kLogBehind
   };
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"doubled", "stuck", "halted", "unheard", "no_plans",
-                                       "on_fallback", "creeping", "disk_low", "radio_down"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"doubled", "stuck", "halted", "unheard", "no_plans", "on_fallback", "creeping", "disk_low",
+       "radio_down", "log_behind"});
 
   const RobotState* robot = nullptr;
   Kind kind = kHalted;

@@ -486,6 +486,7 @@ class Judge {
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
     tell(Trouble::kRadioDown, "radio_down", "short of a radio", names_of);
+    tell(Trouble::kLogBehind, "log_behind", "behind with the archive", typical_of);
   }
 
   // A model may well be slower under a load that it carries, so this needs robots that suffer.

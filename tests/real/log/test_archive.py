@@ -13,7 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from rig import FRAME, LEASH, ROOT, Kserve, free_port, get, need, now, slow, steady, wait_for
+from rig import (FRAME, LEASH, ROOT, Kserve, free_port, get, isolate, need, nft, now, run, slow,
+                 steady, wait_for)
+from rig.archive import Archive
 
 
 @pytest.fixture
@@ -42,6 +44,27 @@ def test_a_dead_disk_loses_a_minute_at_most(site, archive):
     shutil.rmtree(robot.log)
     assert site.leash("log", "verify", archive.log_of(robot)).returncode == 0
     assert all(row["confirmed"] == "1" for row in rows_in(site, archive.log_of(robot))[-20:])
+
+
+def test_a_log_passes_a_tunnel_that_drops_packets_of_over_1280_bytes(make_site):
+    isolate()
+    run("ip", "link", "set", "lo", "gso_max_segs", 1)
+    nft("table ip tunnel { chain in { type filter hook input priority 0\n"
+        "tcp dport 7310 ip length > 1280 drop\n}\n}\n")
+    site = make_site()
+    site.issue("robot-1", "robot")
+    site.server(Kserve(slow(0.1, steady(0.5))).url, slots=2)
+    archive = Archive(site, "", port=7310)
+    robot = site.robot(log=archive.line).drives(2)
+
+    def behind_s():
+        return json.loads(site.leash("status", site.addresses[0], "--json", "--all").stdout)[
+            "all_robots"][0].get("archive_behind_s")
+
+    assert wait_for(behind_s, 60)
+    assert robot.exit() == 0
+    assert sum(path.stat().st_size for path in archive.segments_of(robot)) > 2000
+    assert rows_in(site, archive.log_of(robot)) == robot.rows()
 
 
 @pytest.mark.parametrize("killed_first", [False, True])

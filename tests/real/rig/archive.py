@@ -8,8 +8,8 @@ from .basics import LEASH, free_port, need, wait_for
 class Archive:
     """A robot sends to it if its `log` has the line `self.line`."""
 
-    def __init__(self, site, more, keyring="keyring.toml"):
-        self.site, self.port = site, free_port()
+    def __init__(self, site, more, keyring="keyring.toml", port=None):
+        self.site, self.port = site, port or free_port()
         self.folder = site.folder / "archive"
         self.line = f'archive = "127.0.0.1:{self.port}"'
         pretend = 'hardware = "pretend"\n'
