@@ -97,9 +97,8 @@ TEST(Persons, GetEveryFrameOnlyWhereTheLeaseIsShort) {
     const Rescue run(rescue(person("ana", fmt::format("at_s = 5\ndelay_ms = {}", delay_ms))));
     EXPECT_NEAR(run.mean_m_s(12s, 30s), -0.3, 0.003);
     const auto commands = run.records().read("pickers:0").value().commands;
-    return std::ranges::count_if(commands,
-                                 [](auto& one) { return one.at >= 12s && one.at < 30s; }) /
-           18.0;
+    const auto counts = [](auto& one) { return one.at >= 12s && one.at < 30s; };
+    return static_cast<double>(std::ranges::count_if(commands, counts)) / 18;
   };
   EXPECT_NEAR(each_s(30), 7.5, 0.5);
   EXPECT_NEAR(each_s(190), 15, 0.5);
