@@ -77,11 +77,13 @@ class Yard final : private Model, private ModelListener {
   double noise = 0;
   float stage = 0;
   bool has_namesakes = false;  // Each robot is the picker-1 of another site.
+  bool has_newcomers = false;  // Each frame is of a robot that has not been here before.
 
   std::vector<std::string> warnings;
   int answered = 0;
   int batched = 0;
   int wrong = 0;
+  int rows_on_joining = 0;
   MeasuredModel model;
 
  private:
@@ -98,7 +100,8 @@ class Yard final : private Model, private ModelListener {
       frame.add_state(static_cast<float>(random.uniform(0, 6.3)));
       frame.add_state(stage);
       names_[robot] = has_namesakes ? "picker-1" : std::to_string(robot);
-      call.push_back({.robot = names_[robot], .boot = BootId{robot}, .observation = frame});
+      const BootId boot{has_newcomers ? turn_ : robot};
+      call.push_back({.robot = names_[robot], .boot = boot, .observation = frame});
     }
     model.start(now, {.rows = call, .budget = 450ms});
   }
@@ -128,7 +131,9 @@ class Yard final : private Model, private ModelListener {
     running_.emplace_back(call.id, std::move(outputs));
   }
 
-  void on_model_ready(Instant /*now*/, const std::string& /*version*/) override {}
+  void on_model_ready(Instant /*now*/, const std::string& /*version*/) override {
+    rows_on_joining = rows();
+  }
   void on_model_lost(Instant /*now*/) override {}
   void on_model_done(Instant /*now*/, CallId /*call*/, ModelOutputs outputs) override {
     for (std::size_t row = 0; row < outputs.size(); ++row) {
@@ -443,6 +448,84 @@ TEST(Batches, OfAModelThatTradesTwoRowsNowAndThenNeverDriveWrongOrComeBack) {
     EXPECT_EQ(yard.wrong, 0) << seed;
     EXPECT_GT(yard.answered, 2000) << seed;
     EXPECT_THAT(yard.warnings, Contains(HasSubstr("has mixed up a batch's rows"))) << seed;
+  }
+}
+
+// While the stage is 0, every robot drives straight on under its own instruction.
+void let_cruise(Yard& yard) {
+  for (std::size_t robot = 0; robot < yard.instructions.size(); ++robot)
+    yard.instructions[robot] = std::to_string(robot);
+  yard.policy = [](const wire::Observation& frame) {
+    const double off = std::atof(frame.instruction().c_str()) - frame.state(0);
+    return rig::steady_output(0.5, off / 10 + frame.state(2) * std::sin(frame.state(1)));
+  };
+}
+
+TEST(Batches, OfARestartedModelAreProvedOnKeptFramesBeforeItJoins) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(5, seed);
+    turn_some_right(yard);
+    yard.restart_as("old");
+    yard.work_for(30s);
+    EXPECT_EQ(yard.rows_on_joining, 1) << seed;
+    yard.policy = [](const wire::Observation& frame) {
+      return rig::steady_output(0.2F, Yard::steer(frame, frame.instruction()).values(1) / 2);
+    };
+    yard.restart_as("other weights");
+    yard.work_for(10s);
+    EXPECT_EQ(yard.rows_on_joining, 4) << seed;
+    EXPECT_EQ(yard.wrong, 0) << seed;
+  }
+}
+
+TEST(Batches, OfARestartedModelOweNothingToTheProofOfTheLast) {
+  for (int seed = 0; seed < 3 * kTries; ++seed) {
+    Yard yard(5, seed);
+    seed % 3 == 0 ? turn_some_right(yard) : let_cruise(yard);
+    yard.restart_as("sound");
+    yard.work_for(30s);
+    ASSERT_GT(yard.rows(), 2) << seed;
+    yard.flaw = [&](const ModelCall& call, ModelOutputs& outputs) {
+      if (seed % 3 == 0) return heed_first_instruction(call, outputs);
+      if (seed % 3 == 1) return reverse_rows(call, outputs);
+      if (outputs.size() > 3 && yard.random.chance(0.3)) std::swap(outputs[1], outputs[2]);
+    };
+    yard.restart_as("flawed");
+    yard.work_for(10s);
+    yard.stage = 1;
+    yard.answered = 0;
+    yard.work_for(30s);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 300) << seed;
+  }
+}
+
+TEST(Batches, AreRetestedInFewTrialsThoughEveryRobotGetsTheSamePlan) {
+  int trials = 0;
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(5, seed);
+    let_cruise(yard);
+    yard.work_for(30s);
+    yard.flaw = [&](const ModelCall& call, ModelOutputs&) { trials += call.trial ? 1 : 0; };
+    yard.batched = 0;
+    yard.work_for(1min);
+    EXPECT_GT(yard.batched, 1000) << seed;
+    EXPECT_EQ(yard.wrong, 0) << seed;
+  }
+  EXPECT_LT(trials, 60 * kTries);
+}
+
+TEST(Batches, OfRobotsThatAreNewHereGetAKnownRowUnlikeOtherRobotsPlans) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(5, seed);
+    let_cruise(yard);
+    yard.work_for(30s);
+    yard.has_newcomers = true;
+    for (int look = 0; look < 20; ++look) {
+      yard.work_for(1s);
+      EXPECT_EQ(yard.model.known_rows(), 1) << seed;
+    }
+    EXPECT_EQ(yard.rows(), 4) << seed;
   }
 }
 

@@ -99,10 +99,22 @@ void BatchLimit::take_made_up(const ModelRow& row, const RowOutput& output) {
   proof_.take_made_up(row, output);
 }
 
+ExampleRows BatchLimit::frames_to_keep() const {
+  if (!has_joined_ || proof_.size() == 1) return {};
+  const ExampleRows& all = proof_.examples();
+  return {all.end() - std::min<std::ptrdiff_t>(std::ssize(all), most_), all.end()};
+}
+
+void BatchLimit::take_kept(const ModelRow& row, const RowOutput& output) {
+  if (has_joined_) return;
+  has_kept_frames_ = true;
+  proof_.take_single(row, output);
+}
+
 // With a frame for each place, one trial proves a size.
 std::vector<ModelRow> BatchLimit::next_rehearsal(const Curve& curve) {
   on_trial_ = rehearses_next_size(curve) ? next_size() : size_to_repeat();
-  if (made_up_ < std::min(on_trial_, kMostExamples)) return {};
+  if (!has_kept_frames_ && made_up_ < std::min(on_trial_, kMostExamples)) return {};
   std::vector trial = proof_.next_trial(on_trial_);
   if (!trial.empty() || made_up_ < kMostExamples) return trial;
   // These frames show no order, but each size can still be compiled and timed.

@@ -38,10 +38,13 @@ class BatchLimit {
   // The model was lost, and may be another now.
   void on_return();
 
-  // Until its server joins the pool, a load is tried on made-up frames, without a pause. This is
-  // true while a trial is left that is worth it, and none has failed.
+  // Until its server joins the pool, a load is tried on kept or made-up frames, without a pause.
+  // This is true while a trial is left that is worth it, and none has failed.
   [[nodiscard]] bool rehearses(const Curve& curve) const;
   void take_made_up(const ModelRow& row, const RowOutput& output);
+  // Real frames on which the next load can be proved. Their answers say nothing of that load.
+  [[nodiscard]] ExampleRows frames_to_keep() const;
+  void take_kept(const ModelRow& row, const RowOutput& output);
   // As next_trial(). None: it needs another made-up frame.
   std::vector<ModelRow> next_rehearsal(const Curve& curve);
   void join();
@@ -71,6 +74,7 @@ class BatchLimit {
   int most_;
   bool has_joined_ = false;
   bool is_idle_ = false;  // No real call has come since the last trial began.
+  bool has_kept_frames_ = false;
   int made_up_ = 0;
   Random random_;
   Warn warn_;

@@ -227,7 +227,27 @@ std::pair<BatchProof::Purpose, ExampleRows> BatchProof::choose_trial(int size) {
   if (tasks_.has_many_strangers()) return {};
   if (wants_repeat() || examples_.all().empty() || singles_ < least_singles_) return {};
   if (needs_order_ && !examples_.are_varied(likeness_)) return {};
+  if (const ExamplePtr cross = next_cross(size)) return {Purpose::kCross, {cross}};
   return {Purpose::kRound, next_of_round(size)};
+}
+
+// Robots that all cruise get one plan, and each round would take many trials. A real frame under
+// another robot's instruction gets another plan.
+ExamplePtr BatchProof::next_cross(int size) {
+  if (singles_ < size || crosses_ == kMostCrosses ||
+      examples_.kinds(likeness_) >= std::min(size, kMostExamples)) {
+    return nullptr;
+  }
+  const ExampleRows& all = examples_.all();
+  wire::Observation frame = all[crosses_ % all.size()]->observation;
+  for (std::size_t nth = 1; nth < all.size(); ++nth) {
+    const std::string& other = all[(crosses_ + nth) % all.size()]->observation.instruction();
+    if (other == frame.instruction()) continue;
+    frame.set_instruction(other);
+    ++crosses_;
+    return example_of(frame);
+  }
+  return nullptr;
 }
 
 ExampleRows BatchProof::next_of_round(int size) {
@@ -258,6 +278,8 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
   if (trial_.size() == 1) {
     if (purpose == Purpose::kWronged) {
       judge_wronged(got.front());
+    } else if (purpose == Purpose::kCross) {
+      if (!got.front().plan.empty()) add_example(example_of(trial_[0]->observation, got.front()));
     } else if (purpose != Purpose::kProbe) {
       judge_alone(purpose, got.front());
     } else if (const std::optional pair = tasks_.judge(got.front(), likeness_)) {

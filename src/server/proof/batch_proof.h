@@ -55,6 +55,7 @@ class BatchProof {
     return rows > 1 ? rows * copies() + known_rows() : 1;
   }
   [[nodiscard]] int known_rows() const { return sentinel_.rows(); }
+  [[nodiscard]] const ExampleRows& examples() const { return examples_.all(); }
   [[nodiscard]] Sentinel& sentinel() { return sentinel_; }
   // A frame whose task no trial has covered goes alone, and so becomes an example.
   [[nodiscard]] bool covers(const ModelRow& row) const {
@@ -98,7 +99,18 @@ class BatchProof {
   // A model that mixes up one batch in five passes so many less than once in a thousand loads.
   static constexpr int kLeastChecks = 32;
 
-  enum class Purpose : std::uint8_t { kNone, kRepeat, kProbe, kSample, kWronged, kReplay, kRound };
+  static constexpr int kMostCrosses = 8;
+
+  enum class Purpose : std::uint8_t {
+    kNone,
+    kRepeat,
+    kProbe,
+    kCross,
+    kSample,
+    kWronged,
+    kReplay,
+    kRound
+  };
 
   // A batch, and the row of it that is in question.
   struct Batch {
@@ -128,6 +140,7 @@ class BatchProof {
   bool twins_agree(std::span<const ModelRow> rows, const Known& known, std::span<const Answer> got);
 
   std::pair<Purpose, ExampleRows> choose_trial(int size);
+  ExamplePtr next_cross(int size);
   ExampleRows next_of_round(int size);
   void judge_wronged(const Answer& answer);
   void judge_alone(Purpose purpose, const Answer& answer);
@@ -140,6 +153,7 @@ class BatchProof {
   Examples examples_;
   int singles_ = 0;
   int least_singles_ = 0;
+  int crosses_ = 0;
   int batches_ = 0;
   bool needs_order_ = true;
   bool is_stalled_ = false;

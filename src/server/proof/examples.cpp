@@ -72,6 +72,17 @@ bool Examples::are_varied(const Likeness& likeness) const {
   });
 }
 
+int Examples::kinds(const Likeness& likeness) const {
+  int kinds = 0;
+  for (auto one = all_.begin(); one != all_.end(); ++one) {
+    const auto differs = [&](const ExamplePtr& earlier) {
+      return likeness.are_distinct(earlier->answer, (*one)->answer);
+    };
+    kinds += std::all_of(all_.begin(), one, differs) ? 1 : 0;
+  }
+  return kinds;
+}
+
 std::vector<Witness> Examples::witnesses(const Likeness& likeness) const {
   std::vector<Witness> found = given_;
   Traits seen;

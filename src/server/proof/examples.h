@@ -68,6 +68,8 @@ class Examples {
   [[nodiscard]] const std::vector<ExamplePtr>& all() const { return all_; }
   // Two of their plans differ, without which no trial shows an order.
   [[nodiscard]] bool are_varied(const Likeness& likeness) const;
+  // How many different plans they have.
+  [[nodiscard]] int kinds(const Likeness& likeness) const;
   // One for each of their traits.
   [[nodiscard]] std::vector<Witness> witnesses(const Likeness& likeness) const;
 

@@ -30,6 +30,8 @@ class Loads {
   // The server joins the pool, until the model is lost.
   void join();
   void on_model_lost();
+  // Only the loads that answer from now on have outlived the loss.
+  void on_model_back() { replies_ += kRecentReplies; }
   [[nodiscard]] bool has_joined() const { return has_joined_; }
 
   // It gave the last reply.

@@ -68,8 +68,10 @@ Known Sentinel::known_for(std::span<const ModelRow> rows) {
     return {first, unlike(std::array{&first->answer}, first->observation, rows.size() + 1)};
   }
   std::vector<const Answer*> answers;
-  for (const ModelRow& row : rows) {
-    const auto last = expected_.find(row.whose());
+  // A robot that is new here is taken to drive as others do.
+  for (auto other = expected_.begin(); const ModelRow& row : rows) {
+    auto last = expected_.find(row.whose());
+    if (last == expected_.end() && other != expected_.end()) last = other++;
     if (last != expected_.end()) answers.push_back(&last->second);
   }
   return {.last = unlike(answers, rows.front().observation, rows.size())};
