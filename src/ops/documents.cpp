@@ -46,6 +46,19 @@ Json slots_json(double slots) {
   return tenths % 10 == 0 ? Json(tenths / 10) : Json(static_cast<double>(tenths) / 10);
 }
 
+Json thin_lines_json(const Overview& fleet) {
+  Json list = Json::array();
+  for (const CustomersLine& one : thin_lines(fleet.registry)) {
+    list.push_back({{"site", as_text(one.site)},
+                    {"mbit_s", rounded(one.line->mbit_s(), 10)},
+                    {"frame_bytes", std::llround(one.line->frame_bytes())},
+                    {"fitting_bytes", std::llround(one.line->fitting_bytes())},
+                    {"carries_one_robot", !one.line->carries_none()},
+                    {"words", one.words()}});
+  }
+  return list;
+}
+
 Json pods_json(const Overview& fleet) {
   Json list = Json::array();
   for (const ServerState* server : fleet.servers) {
@@ -272,6 +285,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
   status["pods"] = pods_json(fleet);
+  status["thin_lines"] = thin_lines_json(fleet);
   add_versions({&fleet.states}, status);
   status["pools"] = pools_json(fleet.pools);
   status["builds"] = builds_json(fleet);

@@ -77,6 +77,13 @@ std::string robots_text(std::string_view title, const Json& robots, const char* 
   return robots["count"] > robots["first"].size() ? text + "  --all lists the rest\n" : text;
 }
 
+std::string lines_text(const Json& lines) {
+  std::string text = lines.empty() ? "" : fmt::format("\nThin lines: {}\n", lines.size());
+  for (const Json& line : lines)
+    text += fmt::format("  {}: {}\n", text_of(line["site"]), text_of(line["words"]));
+  return text;
+}
+
 std::string relays_text(const Json& status) {
   std::string text = row("Relay", {"state", "robots", "slots", "busy", "load", "keyring"}, "build");
   for (const Json& relay : status["relays"]) {
@@ -210,6 +217,7 @@ std::string to_text(const Json& status, bool all) {
              with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
              with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
              listed(status["refusals"]), has_nodes ? nodes_text(status) : "") +
+         lines_text(status["thin_lines"]) +
          robots_text("Robots in trouble", status["robots_in_trouble"], "trouble") +
          robots_text("Robots held, or signed off with tasks", status["robots_paused"], "pause") +
          robots_text("Robots with notes", status["robots_with_notes"], "notes");

@@ -33,6 +33,14 @@ struct OrdersView {
   std::string disk_trouble;
 };
 
+// A customer's line that holds its robots back.
+struct ThinLine {
+  double mbit_s = 0;
+  double frame_bytes = 0;
+  double fitting_bytes = 0;   // With frames of this size, all of the site's robots could drive.
+  bool carries_none = false;  // Even one robot has to stop between its plans.
+};
+
 struct RobotView {
   std::string name;
   double weight = 1;
@@ -60,6 +68,7 @@ struct RobotView {
   // Its radio cell, while that is full. Empty: it names none, and frames of such robots queue.
   std::optional<std::string> full_cell;
   double air_lacking = 0;  // The share of the air that the robots there want, and do not get.
+  std::optional<ThinLine> thin_line;
 };
 
 // A robot that exited cleanly at rest.

@@ -1,10 +1,13 @@
 #include "ops/fleet/line.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
 #include <ranges>
+#include <set>
 #include <vector>
 
-#include "ops/fleet/registry.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -124,6 +127,27 @@ Line line_to(Servers servers, const States& states, const SharedServers& region,
     line.state = Line::kCut;
   }
   return line;
+}
+
+std::string CustomersLine::words() const {
+  return fmt::format(
+      "{:.1f} Mbit/s, {}. Frames of {:.0f} kB would fit, in place of {:.0f} kB", line->mbit_s(),
+      line->carries_none() ? "too thin for even one robot" : "too thin for its robots",
+      std::floor(line->fitting_bytes() / 1e3), line->frame_bytes() / 1e3);
+}
+
+std::vector<CustomersLine> thin_lines(const Registry& registry) {
+  std::vector<CustomersLine> lines;
+  for (const auto& [name, robot] : registry.robots()) {
+    if (robot.state.has_thin_line() && wants_to_move(robot.state))
+      lines.push_back({customer_of(robot.state), &robot.state.thin_line()});
+  }
+  std::ranges::stable_sort(lines, {}, [](const CustomersLine& one) {
+    return one.line->fitting_bytes() / std::max(1.0F, one.line->frame_bytes());
+  });
+  std::set<std::string_view> named;
+  std::erase_if(lines, [&](const CustomersLine& one) { return !named.insert(one.site).second; });
+  return lines;
 }
 
 }  // namespace leash::ops

@@ -1,4 +1,4 @@
-// A site's line to the servers that it shares with other sites.
+// A site's line to the servers that it shares with other sites, and a customer's to its hub.
 #pragma once
 
 #include <array>
@@ -7,8 +7,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ops/fleet/pools.h"
+#include "ops/fleet/registry.h"
 
 namespace leash::ops {
 
@@ -53,5 +55,16 @@ struct Line {
 
 // `takes_turns`: the site's own servers are too few for its robots.
 Line line_to(Servers servers, const States& states, const SharedServers& region, bool takes_turns);
+
+// A customer's line that holds its robots back.
+struct CustomersLine {
+  std::string_view site;
+  const ThinLine* line = nullptr;  // As the robot whose frames fit worst has it.
+
+  [[nodiscard]] std::string words() const;
+};
+
+// Worst first.
+std::vector<CustomersLine> thin_lines(const Registry& registry);
 
 }  // namespace leash::ops

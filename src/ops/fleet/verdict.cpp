@@ -110,6 +110,7 @@ class Judge {
     if (findings_.empty()) add_no_failure();
     put_thin_line_first();
     judge_radio();
+    judge_customers_lines();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
     return std::move(findings_);
   }
@@ -571,7 +572,7 @@ class Judge {
     double lacking = 0, longest_s = 0;
     for (const auto& [name, robot] : fleet_.registry.robots()) {
       const RobotState& state = robot.state;
-      if (!state.has_full_cell() || !wants_to_move(state)) continue;
+      if (!state.has_full_cell() || state.has_thin_line() || !wants_to_move(state)) continue;
       cells.insert(state.full_cell());
       ++robots;
       lacking += state.air_lacking();
@@ -603,6 +604,16 @@ class Judge {
     }
     const auto last = findings_.end() - 1;
     std::rotate(std::find_if(findings_.begin(), last, is_effect), last, findings_.end());
+  }
+
+  void judge_customers_lines() {
+    const std::vector<CustomersLine> lines = thin_lines(fleet_.registry);
+    if (lines.empty()) return;
+    std::erase_if(findings_, [](const Finding& found) { return found.level == Level::kWell; });
+    const auto carries_none = [](const CustomersLine& one) { return one.line->carries_none(); };
+    add(std::ranges::any_of(lines, carries_none) ? Level::kWarning : Level::kShort, "lines_thin",
+        "Robots at {} are held back by their line, and more servers will not help. {} has {}.",
+        counted(lines.size(), "site"), as_text(lines.front().site), lines.front().words());
   }
 
   // A cause goes before its effects.

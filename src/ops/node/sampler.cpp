@@ -34,6 +34,13 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_doubled(view.doubled);
   if (view.full_cell) robot.set_full_cell(*view.full_cell);
   robot.set_air_lacking(static_cast<float>(view.air_lacking));
+  if (view.thin_line) {
+    ThinLine& line = *robot.mutable_thin_line();
+    line.set_mbit_s(static_cast<float>(view.thin_line->mbit_s));
+    line.set_frame_bytes(static_cast<float>(view.thin_line->frame_bytes));
+    line.set_fitting_bytes(static_cast<float>(view.thin_line->fitting_bytes));
+    line.set_carries_none(view.thin_line->carries_none);
+  }
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);
   if (view.clean_exit) robot.set_clean_exit_ms((now - *view.clean_exit) / 1ms);

@@ -8,6 +8,7 @@
 
 namespace leash::relay {
 
+class LineGauge;
 struct RadioCell;
 class Resource;
 
@@ -18,16 +19,19 @@ struct OnAir {
     double from_s = 0;
   };
 
-  std::shared_ptr<RadioCell> cell;  // Never null while it is attached.
-  double frame_s = 0;               // The air that a frame and its answers take.
-  Resource* line = nullptr;         // Likewise never null.
-  double line_mbit = 0;             // That a frame puts on the line, in the mean.
-  double pictures_bytes_s = 0;      // For people, lately.
-  double duty = 1;                  // The share of the time for which both let it drive.
-  double calls_each_s = INFINITY;   // That its parts of them carry.
+  std::shared_ptr<RadioCell> cell;   // Never null while it is attached.
+  std::shared_ptr<LineGauge> gauge;  // Its site's, if it is a customer's.
+  double frame_s = 0;                // The air that a frame and its answers take.
+  double heartbeat_s = 0;
+  Resource* line = nullptr;        // Likewise never null.
+  double line_mbit = 0;            // That a frame puts on the line, in the mean.
+  double pictures_bytes_s = 0;     // For people, lately.
+  double duty = 1;                 // The share of the time for which both let it drive.
+  double calls_each_s = INFINITY;  // That its parts of them carry.
   bool line_is_full = false;
   int line_rows = 1;      // The frames of one call that it then takes without a long queue.
   bool rationed = false;  // Some robot of its cell has less air than slots.
+  bool on_line = false;   // Its cell is its customer's line.
   // The least time from a message's stamp until its arrival, with the clocks' difference.
   double least_trip_s = INFINITY;
   double least_at_s = 0;

@@ -109,7 +109,8 @@ Channel::Received Channel::receive_piece(Instant now, const Header& header, std:
     }
     return Received::kNothingYet;
   }
-  spread_ = is_part ? 0s : now - assembly->began();
+  took_ = now - assembly->began();
+  spread_ = is_part ? 0s : took_;
   const Received received = parse(assembly->message(), message);
   assemblies_.erase(assembly);
   return received;

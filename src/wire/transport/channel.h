@@ -52,6 +52,9 @@ class Channel {
   [[nodiscard]] Path& path() { return path_; }
   [[nodiscard]] const Path& path() const { return path_; }
 
+  // From the first piece of the last large message until it was whole.
+  [[nodiscard]] Duration last_took() const { return took_; }
+
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] InterfaceUse interface_use() const { return network_->interface_use(link_); }
   // A burst that is slow to arrive then gets receipts, or a robot would take this end for dead.
@@ -75,6 +78,7 @@ class Channel {
   Instant reassured_ = kNever;  // When a slow burst last got a receipt, if they get any.
   // From the first piece of the last whole burst until its last. Zero if parts have come since.
   Duration spread_{};
+  Duration took_{};
   std::unique_ptr<Arrivals> begun_;  // The numbers of messages in parts. Most links see none.
   Arrivals arrivals_;
 };

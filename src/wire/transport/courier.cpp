@@ -83,6 +83,11 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
     flight->lost_at = std::min(flight->lost_at, flight->sent + patience);
     if (has_arrived(*flight)) note_arrival(*flight);
   }
+  // A queue that is a little too short drops only the last parts, but those of every message.
+  if (probes_ > 0 && longest_queued_ >= SendWindow::kLongQueue / 2 && newest != flights_.begin() &&
+      !has_arrived(*std::prev(newest)) && revived_ != now) {
+    narrow(now, parts_ / 2);
+  }
   const Duration queued = sample - least_round_trip_;
   longest_queued_ = std::max(longest_queued_, queued);
   window_.on_arrived(now, std::erase_if(flights_, has_arrived), queued, window_filled_ ? parts_ : 0,

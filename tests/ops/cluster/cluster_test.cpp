@@ -18,10 +18,11 @@ namespace {
 class Cluster : public testing::Test {
  protected:
   struct Relay {
-    Relay(rig::Switchboard& board, const std::string& name, const std::string& address)
+    Relay(rig::Switchboard& board, const std::string& name, const std::string& address,
+          const std::vector<std::string>& hubs = {})
         : port(board.add(name, wire::Role::kRelay)),
-          logic(board.now(), {.name = name, .address = address, .relays = {"a"}}, port,
-                stable_hash(address)) {
+          logic(board.now(), {.name = name, .address = address, .relays = {"a"}, .hubs = hubs},
+                port, stable_hash(address)) {
       port.plug(logic);
     }
 
@@ -623,6 +624,43 @@ TEST_F(Cluster, GoalImagesCountInTheRateOfALine) {
   EXPECT_GT(most_mbit_s, 2.5);
   EXPECT_LT(most_mbit_s, 12);
   EXPECT_GT(steering().sampler.counts().driven_mm, 10'000);
+}
+
+TEST_F(Cluster, NamesEachCustomersThinLineAndFramesThatFitIt) {
+  relays_.emplace_back(board_, "a", "a", std::vector<std::string>{"a"});
+  servers_.emplace_back(board_, server::Options{.name = "gpu", .relays = {"a"}, .slots = 12});
+  servers_.back().latency = 90ms;
+  servers_.back().warm_up();
+  std::map<std::string, rig::ShapedLink> lines;
+  for (const auto& [site, mbit_s] : {std::pair{"c1", 5.0}, {"c2", 1.5}, {"c3", 20.0}}) {
+    rig::ShapedLink& line =
+        lines.try_emplace(site, board_, rig::Shape{.mbit_s = mbit_s, .delay = 10ms}).first->second;
+    for (int i = 0; i < 4; ++i) {
+      rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("{}/r{}", site, i),
+                                                   guard::Limits{}, std::vector<std::string>{"a"});
+      robot.port.set_site(site);
+      robot.port.send_over(line, "a");
+      robot.frame_period = 66'667us;
+      robot.frame_bytes = 60'000;
+      robot.pilot().set_instruction(board_.now(), "go");
+      board_.run_for(7ms);
+    }
+  }
+  const Json status = status_after(16s);
+  const Json& thin = status["thin_lines"];
+  ASSERT_EQ(thin.size(), 2) << status;
+  EXPECT_EQ(thin[0]["site"], "c2");
+  EXPECT_EQ(thin[0]["carries_one_robot"], false);
+  EXPECT_EQ(thin[1]["site"], "c1");
+  EXPECT_EQ(thin[1]["carries_one_robot"], true);
+  EXPECT_NEAR(thin[1]["mbit_s"].get<double>(), 5, 0.6);
+  EXPECT_THAT(status["findings"].dump(), testing::HasSubstr("lines_thin"));
+  EXPECT_THAT(thin[1]["words"].dump(), testing::ContainsRegex("Frames of .. kB would fit"));
+
+  for (std::size_t i = 0; i < 8; ++i) robots_[i].frame_bytes = thin[1 - i / 4]["fitting_bytes"];
+  const Json mended = status_after(30s);
+  EXPECT_THAT(mended["thin_lines"], testing::IsEmpty()) << mended;
+  EXPECT_GT(mended["metres_per_s"], 0.85 * 12) << mended;
 }
 
 TEST_F(Cluster, PlansThatEndBeforeTheyArriveAreTooShortAndNotMalformed) {

@@ -15,6 +15,8 @@ namespace {
 constexpr double kLongestTurn = 0.47;
 // By which a wait aims to be short of the limit.
 constexpr double kLeadS = 0.3;
+// Of the longest wait. A customer's line holds so few turns that each slow one delays all the rest.
+constexpr double kWaitOnALine = 0.5;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 // Pinned robots have their servers to themselves if whole turns there give them less than this much
@@ -126,7 +128,8 @@ Rhythm Shares::rhythm(const RobotLink& robot) const {
   const Prospect& prospect = robot.prospect;
   const double duty =
       std::clamp(std::min(duty_by_slots(robot), robot.air.duty), kLeastDuty, 1 - kLeastDuty);
-  const double longest_gap_s = max_wait_s_ - prospect.call_s - prospect.metre_s - kLeadS;
+  const double aim_s = max_wait_s_ * (robot.air.on_line ? kWaitOnALine : 1);
+  const double longest_gap_s = aim_s - prospect.call_s - prospect.metre_s - kLeadS;
   const auto earned_by = [&](double part, double heft) {
     const double longest_s = std::max(kLongestTurn * heft, part) * max_wait_s_;
     return std::clamp(longest_gap_s * part / (1 - part), 0.0, longest_s);

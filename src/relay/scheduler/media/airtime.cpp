@@ -20,6 +20,12 @@ constexpr double kPacketsWithAFrame = 4;
 // frames that get no call take much of the rest.
 constexpr double kUsualCapacity = 0.55;
 constexpr double kUsualBitsEachS = 100e6;
+// Likewise of a customer's line, which has only headers to add.
+constexpr double kUsualLineCapacity = 0.8;
+constexpr double kLineOverhead = 1.08;
+constexpr double kLeastStride = 2;  // Times a frame's crossing. A robot sends no more often.
+constexpr double kHeartbeatBits = 2400;
+constexpr std::size_t kTellingPackets = 3;  // Of a frame that shows a line's rate.
 // A frame may queue for this share of its stride, within these bounds. With no rate known, its own
 // time in the air counts as queueing.
 constexpr double kBearableShare = 0.045;
@@ -86,6 +92,24 @@ double bytes_with_parity(const RobotLink& robot) {
   return robot.frame_bytes() + static_cast<double>(parity * wire::kMaxDatagramBytes);
 }
 
+double radio_bit_s(const RobotLink& robot) {
+  const std::uint32_t kbit_s = robot.profile().radio().kbit_s();
+  return kbit_s > 0 ? 1e3 * kbit_s : kUsualBitsEachS;
+}
+
+void forecast_frame(RobotLink& robot) {
+  OnAir& air = robot.air;
+  const double bits = 8 * bytes_with_parity(robot);
+  if (const double bit_s = air.on_line ? air.gauge->bit_s() : 0; bit_s > 0) {
+    air.frame_s = kLineOverhead * bits / bit_s;
+    air.heartbeat_s = kHeartbeatBits / bit_s;
+  } else {
+    const double small_s = air.cell->name.empty() ? 0 : kSmallPacketS;
+    air.frame_s = kAirOverhead * bits / radio_bit_s(robot) + kPacketsWithAFrame * small_s;
+    air.heartbeat_s = 2 * small_s;
+  }
+}
+
 double seconds_at(Instant now) { return to_seconds(now.time_since_epoch()); }
 
 // How much longer than the quickest a message took that was sent at that time.
@@ -125,8 +149,8 @@ double sparest_calls(const RobotLink& robot) {
 }
 
 double weight_on_air(const RobotLink& robot) {
-  const double rate = 1e3 * robot.profile().radio().kbit_s();
-  const double slower = rate > 0 ? std::clamp(kUsualBitsEachS / rate, 1.0, kMostSlower) : 1;
+  if (robot.air.on_line) return robot.weight();
+  const double slower = std::clamp(kUsualBitsEachS / radio_bit_s(robot), 1.0, kMostSlower);
   const double starved =
       (robot.air.cell->lack.share.get() - kStarvedFrom) / (kStarvedAt - kStarvedFrom);
   return robot.weight() * std::pow(slower, kSlowerEarns * std::clamp(starved, 0.0, 1.0));
@@ -192,28 +216,34 @@ std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
 void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
   OnAir& air = robot.air;
   delay_of(now, air, robot.timing.time_of(robot.last().sent_us()));
+  if (air.gauge == nullptr && !robot.site.empty()) {
+    std::shared_ptr<LineGauge>& gauge = gauges_[robot.site];
+    if (gauge == nullptr) gauge = std::make_shared<LineGauge>();
+    air.gauge = gauge;
+  }
   const wire::Radio& radio = robot.profile().radio();
-  if (air.cell != nullptr && (!robot.attached() || air.cell->name != radio.cell())) {
+  const bool on_line = air.gauge != nullptr && air.gauge->bit_s() > 0;
+  const bool moved = std::exchange(air.on_line, on_line) != on_line;
+  const std::string& name = on_line ? robot.site : radio.cell();
+  if (air.cell != nullptr && (!robot.attached() || air.cell->name != name || moved)) {
     forget_asked(now, robot);
     air.cell.reset();
   }
   if (!robot.attached()) return;
   air.line = &line_;
-  const bool named = !radio.cell().empty();
   if (air.cell == nullptr) {
-    std::shared_ptr<RadioCell>& cell = cells_[{robot.site, radio.cell()}];
+    std::shared_ptr<RadioCell>& cell = cells_[{robot.site, on_line, name}];
     if (cell == nullptr) {
-      cell = std::make_shared<RadioCell>(
-          RadioCell{radio.cell(),
-                    {robot.site.empty() ? 0 : stable_hash(robot.site),
-                     static_cast<std::uint32_t>(stable_hash(radio.cell()))},
-                    named && radio.kbit_s() > 0 ? Resource(kUsualCapacity) : Resource()});
+      const double of_radio = !name.empty() && radio.kbit_s() > 0 ? kUsualCapacity : INFINITY;
+      cell =
+          std::make_shared<RadioCell>(RadioCell{name,
+                                                {robot.site.empty() ? 0 : stable_hash(robot.site),
+                                                 static_cast<std::uint32_t>(stable_hash(name))},
+                                                Resource(on_line ? kUsualLineCapacity : of_radio)});
     }
     air.cell = cell;
   }
-  const double rate = radio.kbit_s() > 0 ? 1e3 * radio.kbit_s() : kUsualBitsEachS;
-  air.frame_s = kAirOverhead * 8 * bytes_with_parity(robot) / rate +
-                (named ? kPacketsWithAFrame * kSmallPacketS : 0);
+  forecast_frame(robot);
 }
 
 void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
@@ -224,13 +254,22 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
     take_as_ripe(robot);
   forget_asked(now, robot);
   const double delay_s = delay_of(now, air, robot.held.sent_s);
+  const double took_s = to_seconds(robot.channel.last_took());
+  const std::size_t bytes = robot.held.observation.size();
+  if (air.gauge != nullptr && !read_late && bytes >= kTellingPackets * wire::kMaxDatagramBytes) {
+    air.gauge->add({seconds_at(now) - took_s, seconds_at(now),
+                    kLineOverhead * 8 * static_cast<double>(bytes - wire::kMaxDatagramBytes),
+                    radio_bit_s(robot)});
+    if (air.on_line) forecast_frame(robot);
+  }
   Resource& cell = air.cell->air;
   cell.on_carried(air.frame_s);
   if (read_late) return;
   cell.on_timed(air.frame_s, delay_s);
-  if (robot.profile().radio().kbit_s() == 0) return cell.on_delay(delay_s, kUnnamedBearableS);
+  if (!air.on_line && robot.profile().radio().kbit_s() == 0)
+    return cell.on_delay(delay_s, kUnnamedBearableS);
   const double stride_s = robot.servable() ? 1 / sparest_calls(robot) : INFINITY;
-  cell.on_delay(delay_s - kRealAir * air.frame_s,
+  cell.on_delay(delay_s - (air.on_line ? 1 : kRealAir) * air.frame_s,
                 std::max(kBearableFrames * air.frame_s,
                          std::clamp(kBearableShare * stride_s, kLeastBearableS, kMostBearableS)));
 }
@@ -255,13 +294,14 @@ void Airtime::on_answer(const RobotLink& robot, const Job& job) {
 
 void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
   std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
+  std::erase_if(gauges_, [](const auto& gauge) { return gauge.second.use_count() == 1; });
   line_.correct(now);
   for (const auto& [name, cell] : cells_) {
     cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
                         cell->wanted_elsewhere.empty());
     cell->air.correct(now);
     if (cell->air.jammed()) cell->jammed = now;
-    cell->heartbeats = 0;
+    cell->heartbeats = cell->robots = 0;
   }
   const double kept =
       std::exp(-to_seconds(now - std::min(now, std::exchange(swept_, now))) / kPicturesFadeS);
@@ -271,11 +311,13 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     if (!robot.attached()) continue;
     OnAir& air = robot.air;
     RadioCell& cell = *air.cell;
-    if (!cell.name.empty()) cell.heartbeats += 2 * kSmallPacketS * robot.heartbeats_each_s();
     air.pictures_bytes_s = air.pictures_bytes_s < 1 ? 0 : kept * air.pictures_bytes_s;
     cell.heartbeats += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
     pictures_mbit_s_ += kPictureMbitForAByte * air.pictures_bytes_s;
+    cell.heartbeats += air.heartbeat_s * robot.heartbeats_each_s();
+    ++cell.robots;
     if (robot.wanting(now)) ++cell.robots_wanting;
+    if (robot.servable()) call_s_ = robot.prospect.call_s;
     excuse_jam(robot);
     air.lift_ration();
     air.rationed = false;
@@ -346,11 +388,28 @@ void Airtime::share_with(Instant now,
   }
 }
 
-void Airtime::describe(const RobotLink& robot, RobotView& view) {
-  const RadioCell& cell = *robot.air.cell;
-  if (!cell.lack.full.on()) return;
-  view.full_cell = cell.name;
-  view.air_lacking = cell.lack.share.get();
+void Airtime::describe(const RobotLink& robot, RobotView& view) const {
+  const OnAir& air = robot.air;
+  const RadioCell& cell = *air.cell;
+  if (cell.lack.full.on()) {
+    view.full_cell = cell.name;
+    view.air_lacking = cell.lack.share.get();
+  }
+  if (!air.on_line || air.gauge->bit_s() == 0 || cell.robots_wanting == 0) return;
+  // A frame's time on the line and its robot's stride must both come out of this.
+  const RobotTiming& timing = robot.timing;
+  const double left_s = timing.expiry_s() - robot.profile().camera_us() / 1e6 - call_s_ -
+                        (robot.profile().sync_us() + robot.profile().round_trip_us()) / 1e6 -
+                        timing.frame_period_s() / 2;
+  const auto fitting_s = [&](int robots) {
+    return left_s / (1 + std::max(kLeastStride, robots / kUsualLineCapacity));
+  };
+  if (left_s <= 0 || (air.frame_s < fitting_s(cell.robots_wanting) && !view.full_cell)) return;
+  const double fits = std::min(fitting_s(cell.robots) / air.frame_s, 1 - view.air_lacking);
+  view.thin_line = {.mbit_s = air.gauge->bit_s() / 1e6,
+                    .frame_bytes = robot.frame_bytes(),
+                    .fitting_bytes = fits * robot.frame_bytes(),
+                    .carries_none = 2 * air.frame_s > left_s};
 }
 
 std::optional<double> Airtime::line_mbit_s() const {

@@ -1,7 +1,8 @@
 // Books each radio cell's air as slots are booked, and staggers the frames within it.
 //
 // Robots that name no cell are taken to share one, which limits nothing until their frames queue.
-// The line from the relay's site to shared servers is booked in the same way.
+// A customer's line that is thinner than its radios is the one cell of all its robots. The line
+// from the relay's own site to shared servers is booked in the same way.
 #pragma once
 
 #include <array>
@@ -10,6 +11,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/fading_mean.h"
@@ -17,6 +19,7 @@
 #include "relay/robots/fleet.h"
 #include "relay/scheduler/fairness/shares.h"
 #include "relay/scheduler/media/calendar.h"
+#include "relay/scheduler/media/line_gauge.h"
 #include "relay/scheduler/media/resource.h"
 
 namespace leash::relay {
@@ -45,6 +48,7 @@ struct RadioCell {
   double next_trial_s = -HUGE_VAL;
   // As of the last sweep.
   Instant jammed = Instant::min();  // When it last was.
+  int robots = 0;
   int robots_wanting = 0;
   double heartbeats = 0;  // Their air, and that of pictures for people.
   double wanted = 0;      // The air that they would use, with the slots that they could have.
@@ -65,7 +69,7 @@ class Airtime {
   // Relays divide a cell by what their robots want of it.
   void describe(Instant now, wire::Census& census) const;
   void share_with(Instant now, const std::map<std::string_view, const wire::Census*>& others);
-  static void describe(const RobotLink& robot, RobotView& view);
+  void describe(const RobotLink& robot, RobotView& view) const;
 
   // What the line carries for this relay, while that holds robots back.
   [[nodiscard]] std::optional<double> line_mbit_s() const;
@@ -88,12 +92,14 @@ class Airtime {
   static void stagger(Instant now, RobotLink& robot);
 
  private:
-  // By customer's site, and name.
-  std::map<std::pair<std::string, std::string>, std::shared_ptr<RadioCell>> cells_;
+  // By customer's site, whether it is that site's line, and name.
+  std::map<std::tuple<std::string, bool, std::string>, std::shared_ptr<RadioCell>> cells_;
+  std::map<std::string, std::shared_ptr<LineGauge>> gauges_;
   Resource line_;  // In Mbit/s.
   Lack line_lack_;
   double pictures_mbit_s_ = 0;
   Instant swept_;
+  double call_s_ = 0;  // Of some robot that can be served.
   double far_frame_mbit_ = 0;
   FadingMean<> far_share_;  // Of the calls.
 };
