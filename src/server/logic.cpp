@@ -44,6 +44,7 @@ void Logic::on_datagram(Instant now, LinkId link, std::string_view datagram) {
   const bool whole = received == wire::Channel::Received::kMessage;
   switch (whole ? message.body_case() : wire::Envelope::BODY_NOT_SET) {
     case wire::Envelope::kNeed:
+      if (message.need().hails()) return borrowers_.send_offer(now, *from);
       return on_need(now, *from, borrowers_.on_need(now, *from, message.need()));
     case wire::Envelope::kRequest:
       if (!from->on_request(now, message.request().id())) return;

@@ -10,6 +10,7 @@ namespace leash::wire {
 
 // The most that Echo.beat_ms counts for. A robot that hears nothing for 600 ms shakes hands again.
 inline constexpr Duration kLongestBeat = 450ms;
+inline constexpr Duration kLenderOfferPeriod = 100ms;
 inline constexpr Duration kLongestOfferPeriod = 400ms;
 inline constexpr Duration kMaxThrottle = 1300ms;
 

@@ -8,6 +8,7 @@
 #include "relay/cluster/fitness.h"
 #include "relay/cluster/mesh.h"
 #include "relay/cluster/overload.h"
+#include "relay/cluster/stalls.h"
 #include "relay/cluster/supply.h"
 #include "relay/counts.h"
 #include "relay/orders/marshal.h"
@@ -48,6 +49,7 @@ struct Parts {
   Fitness fitness;
   Overload overload;
   Supply supply;
+  Stalls stalls;
   Instant running_wanted_until = Instant::min();  // By some server's model.
   Replica replica;
   EstateBooks estate{options.estate_orders};

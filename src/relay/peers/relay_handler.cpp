@@ -7,7 +7,7 @@ bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message)
     case wire::Envelope::kHello:
       parts_.replica.on_hello(now, link, message.hello());
       parts_.marshal.follow(now);
-      parts_.mesh.on_hello(now, link, message.hello());
+      parts_.mesh.on_hello(now, link, message.hello(), compare_hearing(now, message.hello()));
       return true;
     case wire::Envelope::kOrderNews:
       parts_.replica.on_peer_news(now, link, message.order_news());
@@ -26,6 +26,14 @@ bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message)
     default:
       return false;
   }
+}
+
+int RelayHandler::compare_hearing(Instant now, const wire::Hello& hello) {
+  if (!hello.census().leaving())
+    parts_.fitness.on_peer_heard(now, hello.heard_slots(), hello.census().slots());
+  if (hello.missed_for_us() == 0) return 0;
+  parts_.pool.silence.hail_all(now);
+  return parts_.pool.silence.slots_heard_since(now, now - Duration(hello.missed_for_us()));
 }
 
 bool RelayHandler::on_hubs_message(Instant now, LinkId link, const wire::Envelope& message) {

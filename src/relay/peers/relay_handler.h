@@ -14,6 +14,9 @@ class RelayHandler {
   bool on_hubs_message(Instant now, LinkId link, const wire::Envelope& message);
 
  private:
+  // Gives the slots that this relay has heard while the other has missed its servers.
+  int compare_hearing(Instant now, const wire::Hello& hello);
+
   Parts& parts_;
 };
 

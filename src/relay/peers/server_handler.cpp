@@ -87,10 +87,11 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   parts_.supply.on_offer(Duration(offer.detour_us()),
                          server.courier.backed_up() || (slow && !server.jobs().empty()));
   if (cleared && server.serving(now))
-    parts_.fitness.on_server_heard(now, parts_.pool.lenders(), parts_.overload.throttle());
+    parts_.fitness.on_server_heard(now, parts_.overload.throttle());
   while (const std::optional<Job> job = server.next_overdue(now)) {
     parts_.delivery.on_overdue(now, server, *job);
   }
+  give_up(now, server, server.take_swallowed(now));
   parts_.scheduler.on_offer(now, server);
 }
 
@@ -121,6 +122,19 @@ void ServerHandler::on_copy(Instant now, wire::Envelope& message) {
   wire::Answer& copy = *message.mutable_answer();
   if (copy.copy_for() == parts_.options.name) return parts_.delivery.on_copy(now, copy);
   if (wire::Channel* relay = parts_.mesh.channel_to(copy.copy_for())) relay->send(message);
+}
+
+void ServerHandler::give_up_missed(Instant now) {
+  for (ServerLink& server : parts_.pool.servers()) {
+    if (server.is_missed(now)) give_up(now, server, {server.jobs().begin(), server.jobs().end()});
+  }
+}
+
+void ServerHandler::give_up(Instant now, const ServerLink& server, const std::vector<Job>& jobs) {
+  for (const Job& job : jobs) {
+    if (RobotLink* robot = parts_.fleet.find(job.robot))
+      parts_.scheduler.on_missing(now, *robot, server, job);
+  }
 }
 
 void ServerHandler::watch(ServerLink& server) {

@@ -16,6 +16,9 @@ class ServerHandler {
   // False if it is no message of a server.
   bool on_message(Instant now, ServerLink& server, wire::Envelope& message);
 
+  // No robot waits any longer for the calls of servers that it misses, here or at its next relay.
+  void give_up_missed(Instant now);
+
   // Call it whenever the link's own next_timer() may have moved.
   void watch(ServerLink& server);
   void on_timer(Instant now);
@@ -29,6 +32,7 @@ class ServerHandler {
   }
   void on_offer(Instant now, ServerLink& server, wire::Offer& offer);
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer);
+  void give_up(Instant now, const ServerLink& server, const std::vector<Job>& jobs);
   void on_copy(Instant now, wire::Envelope& message);
 
   Parts& parts_;

@@ -73,6 +73,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
   const bool is_late = outcome == Outcome::kLate || outcome == Outcome::kGivenUp;
+  if (job.excused && !wrong && outcome != Outcome::kInTime) return;
   if (outcome == Outcome::kInTime) {
     standing.late_calls = standing.undelivered = 0;
     server.timely_bytes = robot.frame_bytes();
@@ -109,6 +110,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
 }
 
 void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
+  if (job.excused) return;
   RobotLink* robot = fleet_.find(job.robot);
   const std::string& version = server.model_version();
   const bool is_slow_frame = robot != nullptr && add_late_call(*robot, server, job);

@@ -147,6 +147,8 @@ class Pilot {
 
   [[nodiscard]] Commitment& commitment() { return commitment_; }
   [[nodiscard]] const PilotSettings& settings() const { return settings_; }
+  // A plan has been admitted, and has yet to start.
+  [[nodiscard]] bool has_candidate() const { return candidate_.has_value(); }
   [[nodiscard]] Epoch epoch() const { return gate_.epoch(); }
   [[nodiscard]] const std::string& relay() const { return relay_; }  // The one that holds it.
   [[nodiscard]] InstructionId instruction() const { return gate_.instruction(); }  // None: parked.

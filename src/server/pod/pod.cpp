@@ -106,7 +106,13 @@ class Pod final : public Logic, private Gpu::Owner {
     std::vector<Claim> claims;
     for (const Borrower& relay : borrowers_.all()) {
       const wire::Need& need = relay.need;
-      const bool asks = relay.can_borrow(now) && borrowers_.serving() && !borrowers_.is_shadow();
+      // A site whose line blinks keeps its credit, for as long as its links last.
+      const auto stands_in = [&](const Borrower& other) {
+        return other.site == relay.site && other.can_borrow(now) && other.need.ask().slots() > 0;
+      };
+      const bool counts = relay.can_borrow(now) ||
+                          (!need.closed() && std::ranges::none_of(borrowers_.all(), stands_in));
+      const bool asks = counts && borrowers_.serving() && !borrowers_.is_shadow();
       claims.push_back({.site = relay.site,
                         .slots = asks ? believable(need.ask().slots()) : 0,
                         .weight = std::max(1e-6, believable(need.ask().weight())),

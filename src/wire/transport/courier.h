@@ -41,6 +41,8 @@ class Courier {
   void drop_all();
 
   void on_intake(Instant now, const Intake& intake);
+  // The bursts that this counts as cut short met an outage, and no full queue.
+  void excuse(const Intake& intake) { cut_short_ = std::max(cut_short_, intake.cut_short()); }
   // True if it acknowledges a part that was under way.
   bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
   // Another link over the same radio has fared so, and this one likely will.
