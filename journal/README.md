@@ -210,6 +210,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Cells](cells.md) | current |
 | [Failover and overload](failover.md) | current, but its answer to overload is replaced by [overload.md](overload.md) |
 | [One cluster of 10,000 robots](scale.md) | current, but spreading robots over all relays is replaced by [cells.md](cells.md) |
+| [Riding out the faults of relays and of a site's line](riding-out-faults.md) | current |
 | [The cost of a relay](relay-cost.md) | current |
 | [The robot grants the epochs](epochs.md) | current |
 
