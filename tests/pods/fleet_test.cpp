@@ -74,6 +74,12 @@ TEST(Pods, AShortPoolKeepsItsGpusDrivingAndSharesThemEvenly) {
   }
 }
 
+TEST(Pods, SmallSitesStaySmoothInAPoolThatIsAFifthShort) {
+  const Simulated run = Region{.sites = 12, .robots = 5}.run();
+  EXPECT_LT(run.report.jolts_per_m, 0.4);
+  EXPECT_GT(run.report.metres_per_server_s, 9.5);
+}
+
 TEST(Pods, SitesOfOneRobotDoNotCollapseAShortPool) {
   EXPECT_GT((Region{.sites = 24, .robots = 1, .gpus = 2}.run().report.metres_per_server_s), 7);
 }
@@ -146,6 +152,38 @@ TEST(Pods, ASlowModelOnALanDrivesAsFarInPodsAsOnLoneServers) {
         .report.metres;
   };
   EXPECT_GT(metres(10), 0.9 * metres(1));
+}
+
+TEST(Pods, SitesThatShareASlowModelDriveAsFarOnPodsAsOnLoneServers) {
+  std::string sites;
+  for (int site = 0; site < 12; ++site) {
+    sites += fmt::format(R"(
+      [[places]]
+      name = "site-{0}"
+      [[paths]]
+      between = ["site-{0}", "zone"]
+      round_trip_ms = 4
+      [[robots]]
+      name = "robots-{0}"
+      place = "site-{0}"
+      count = 10
+    )",
+                         site);
+  }
+  const auto metres = [&](int pod) {
+    return Simulated(fmt::format(R"(
+      duration_s = 30
+      servers = [{{place = "zone", count = 50, pod = {}}}]
+      [[places]]
+      name = "zone"
+      relays = 0
+      {})",
+                                 pod, sites))
+        .report.metres;
+  };
+  const double alone = metres(1);
+  EXPECT_GT(alone, 100);
+  EXPECT_GT(metres(10), 0.9 * alone);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ constexpr std::array<Duration, 6> kPace{40ms, 60ms, 80ms, 100ms, 120ms, 140ms};
 
 // All were chosen for a batch of four, and have so long until they are due.
 std::vector<Seat> seats(std::size_t count, Duration left) {
-  return {count, seat_for(kNow, kNow + left, kNow + 400ms, 4, false, kPace)};
+  return {count, seat_for(kNow, kNow + left, kNow + 400ms, 4, false, kPace, 5)};
 }
 
 Batch batch_of(const std::vector<Seat>& queue, bool scarce = true, CallTimes own = kPace) {
@@ -37,7 +37,7 @@ TEST(Batcher, TakesMoreWhileTheFirstStaysInTime) {
 
 TEST(Batcher, AShortBatchWaitsOnlyWhileItsFirstRowCanAffordItAndGpusAreScarce) {
   EXPECT_EQ(batch_of(seats(2, 300ms)).not_before, kNow + 45ms);
-  EXPECT_EQ(batch_of(seats(3, 120ms)).not_before, kNow + 11ms);
+  EXPECT_EQ(batch_of(seats(3, 120ms)).not_before, kNow + 13ms);
   EXPECT_LE(batch_of(seats(3, 0ms)).not_before, kNow);
   EXPECT_EQ(batch_of(seats(2, 300ms), false).not_before, kNow);
 }
@@ -60,9 +60,14 @@ TEST(Batcher, NamingATimeLongPastGainsARowNothing) {
 }
 
 TEST(Batcher, ARowGivesUpOnceANewerFrameWouldDoBetter) {
-  EXPECT_EQ(seats(1, 0ms).front().gives_up, kNow + 40ms);
-  EXPECT_EQ(seats(1, 250ms).front().gives_up, kNow + 150ms);
-  EXPECT_EQ(seat_for(kNow, kNow, kNow + 5ms, 4, false, kPace).gives_up, kNow + 5ms);
+  EXPECT_EQ(seats(1, 0ms).front().gives_up, kNow + 15ms + 27ms);
+  EXPECT_EQ(seats(1, 250ms).front().gives_up, kNow + 143ms);
+  EXPECT_EQ(seat_for(kNow, kNow, kNow + 5ms, 4, false, kPace, 5).gives_up, kNow + 5ms);
+}
+
+TEST(Batcher, ALateRowWaitsLongerInASmallPodAndLessForAShortPlan) {
+  EXPECT_EQ(seat_for(kNow, kNow, kNow + 400ms, 4, false, kPace, 1).gives_up, kNow + 75ms + 27ms);
+  EXPECT_EQ(seat_for(kNow, kNow, kNow + 140ms, 1, false, kPace, 5).gives_up, kNow + 9ms);
 }
 
 // Each of the sites asks this pod for all that it wants.

@@ -4,22 +4,25 @@ namespace leash::server {
 namespace {
 
 // In percent of a call's median time.
-constexpr int kNearlyAllCalls = 109;  // End within this.
+constexpr int kNearlyAllCalls = 107;  // End within this.
 constexpr int kInStep = 125;
 constexpr int kLongestGathering = 45;
-constexpr int kLongestWaitWhenLate = 40;
-// Even a row that may well be too late waits so long, or a slow model would get no work.
-constexpr Duration kLeastPatience = 20ms;
+// In percent of the time for which its plan would drive, a row waits so much longer than is usual.
+constexpr int kPatience = 9;
 
 }  // namespace
 
-Seat seat_for(Instant now, Instant due, Instant useless, int planned, bool alone, CallTimes usual) {
+Seat seat_for(Instant now, Instant due, Instant useless, int planned, bool alone, CallTimes usual,
+              int slots) {
   const Duration call = time_of(usual, planned);
   // No relay gets ahead of the queue by naming a time that has passed.
   due = std::max(due, now + call);
-  const Instant worth_it = std::min(std::max(due - call, now + call * kLongestWaitWhenLate / 100),
-                                    useless - call * kNearlyAllCalls / 100);
-  return {now, due, std::min(std::max(worth_it, now + kLeastPatience), useless), planned, alone};
+  const Duration usual_wait = call * (planned - 1) / planned / std::max(1, slots);
+  // Even a row that may well be too late takes an idle GPU, or a slow model would get no work.
+  const Duration patience = std::max<Duration>((useless - now - call) * kPatience / 100, 1ms);
+  const Instant gives_up =
+      std::max(due - call * kNearlyAllCalls / 100, now + usual_wait + patience);
+  return {now, due, std::min(gives_up, useless), planned, alone};
 }
 
 int rows_in_step(CallTimes own, CallTimes usual, int planned) {

@@ -24,9 +24,10 @@ struct Seat {
   bool alone = false;  // It might spoil a batch.
 };
 
-// For a row that its relay wants answered by `due`, and that is of no use after `useless`.
+// For a row that its relay wants answered by `due`, and that is of no use after `useless`, in a
+// pod of so many `slots`.
 [[nodiscard]] Seat seat_for(Instant now, Instant due, Instant useless, int planned, bool alone,
-                            CallTimes usual);
+                            CallTimes usual, int slots);
 
 // The most rows, up to the `planned`, that a GPU runs about as soon as the pod's `usual` one would.
 [[nodiscard]] int rows_in_step(CallTimes own, CallTimes usual, int planned);

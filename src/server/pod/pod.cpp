@@ -21,8 +21,6 @@ namespace {
 
 // While more than one slot in so many is idle, no batch waits to fill and no row is turned away.
 constexpr int kOneIdleIn = 4;
-// The queue holds one batch, and so many more for each slot. A row behind those would give up.
-constexpr double kBatchesQueued = 0.7;
 constexpr Duration kInUseFor = 1s;  // After a request.
 
 // Any relay may send any number.
@@ -142,7 +140,7 @@ class Pod final : public Logic, private Gpu::Owner {
     const bool overdrawn = is_overdrawn(from, request);
     // A robot whose frames hang the model would take one GPU after another.
     const bool has_room = !(doubted && is_running(from, request.robot())) &&
-                          (overdrawn ? has_slack() && !tab.claim.capped : !is_crowded());
+                          (!overdrawn || (has_slack() && !tab.claim.capped));
     view_.overdrawn += overdrawn ? 1 : 0;
     if (!overdrawn) governor_.on_row(rack_.price_of(planned));
     std::optional<Row> row = admit(now, from, request, has_room);
@@ -152,7 +150,7 @@ class Pod final : public Logic, private Gpu::Owner {
 
     const Instant useless = std::min(row->useless, row->wanted_until);
     const Seat seat = seat_for(now, useless - Duration(request.sooner_us()), useless, planned,
-                               alone, rack_.usual());
+                               alone, rack_.usual(), rack_.slots());
     const auto due = [](const PodRow& one) { return one.seat.due; };
     const PodRow& queued = *queue_.insert(std::ranges::upper_bound(queue_, seat.due, {}, due),
                                           {std::move(*row), from.link(), seat, doubted});
@@ -180,11 +178,6 @@ class Pod final : public Logic, private Gpu::Owner {
     };
     return std::ranges::any_of(
         rack_.gpus(), [&](const Gpu& gpu) { return std::ranges::any_of(gpu.runs(), has_it); });
-  }
-
-  [[nodiscard]] bool is_crowded() const {
-    return !whole_ && static_cast<double>(queue_.size()) >=
-                          (1 + kBatchesQueued * rack_.slots()) * rack_.usual_rows();
   }
 
   void on_cancel(Instant now, LinkId link, std::uint64_t request) override {
