@@ -26,6 +26,7 @@ struct Options {
   std::size_t frame_kb = 24;
   int expire_after_ms = 500;
   bool single_packets = false;
+  double line_mbit_s = 0;
   bool in_step = false;
   bool hub = false;
   FloodOptions flood;
@@ -105,9 +106,11 @@ Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::s
             Instant start) {
   io::Loop loop;
   Tally tally;
+  Lines lines(options.line_mbit_s);
   Stage stage{loop,
               trips,
               tally,
+              lines,
               cluster.addresses,
               std::string(options.frame_kb * 1000, 'j'),
               options.expire_after_ms * 1ms,
@@ -140,7 +143,10 @@ Tally drive(const Options& options, const Cluster& cluster, Trips& trips, std::s
   end.set(start + options.duration_s * 1s);
   // The thread never sleeps. On loopback the relay would pay for waking it, as it would not pay for
   // waking another machine.
-  std::function<void()> spin = [&] { loop.post(spin); };
+  std::function<void()> spin = [&] {
+    lines.send_due();
+    loop.post(spin);
+  };
   spin();
   loop.run();
   return tally;
@@ -254,6 +260,9 @@ int main(int argc, char** argv) try {
   app.add_option("--expire-after-ms", options.expire_after_ms)->check(CLI::Range(500, 2000));
   app.add_flag("--single-packets", options.single_packets,
                "Frames come packet by packet, as if no network card joined them");
+  app.add_option("--line-mbit-s", options.line_mbit_s,
+                 "Each robot's packets come spaced out to this rate. 0: in bursts")
+      ->check(CLI::Range(0.0, 1e4));
   app.add_flag("--in-step", options.in_step, "All cameras fire at the same instant");
   app.add_flag("--hub", options.hub, "The relays are hubs, and each four robots a customer");
   app.add_option("--flood", options.flood.kind,
@@ -267,7 +276,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(1, 450));
   app.add_option("--batch", options.model.batch, "The most frames in a call")
       ->check(CLI::Range(1, 64));
-  app.add_option("--slots", options.model.slots, "Of each server")->check(CLI::Range(1, 256));
+  app.add_option("--pod", options.model.pod, "GPUs behind each server")->check(CLI::Range(1, 64));
+  app.add_option("--slots", options.model.slots, "Of each GPU")->check(CLI::Range(1, 256));
   app.add_option("--busy-loops", options.busy_loops, "That share each relay's core")
       ->check(CLI::Range(0, 100));
   app.add_option("--threads", options.threads, "Of the load")->check(count);

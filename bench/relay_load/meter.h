@@ -7,8 +7,11 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
+#include <map>
 #include <vector>
 
+#include "base/time.h"
 #include "io/net/socket.h"
 
 namespace leash::bench {
@@ -46,6 +49,30 @@ class Trips {
   std::vector<std::array<Trip, 128>> trips_;
 };
 
+// Packets that wait for their turn on a robot's line. The thread spins, so this needs no timer.
+class Lines {
+ public:
+  explicit Lines(double mbit_s) : mbit_s_(mbit_s) {}
+
+  // `free_at` is that line's.
+  void send(Instant& free_at, std::size_t bytes, std::function<void()> transmit) {
+    free_at = std::max(free_at, io::system_clock().now());
+    waiting_.emplace(free_at, std::move(transmit));
+    free_at += from_seconds(8e-6 * static_cast<double>(bytes) / mbit_s_);
+  }
+  void send_due() {
+    const Instant now = io::system_clock().now();
+    while (!waiting_.empty() && waiting_.begin()->first <= now) {
+      waiting_.extract(waiting_.begin()).mapped()();
+    }
+  }
+  [[nodiscard]] bool limit() const { return mbit_s_ > 0; }
+
+ private:
+  double mbit_s_;
+  std::multimap<Instant, std::function<void()>> waiting_;
+};
+
 // Loopback delivers inside the sender's system call, and the kernel stamps each arrival. So the
 // time from one node's send to another's arrival leaves out any wait for the load's own threads.
 class MeteredSocket final : public io::Socket {
@@ -61,10 +88,16 @@ class MeteredSocket final : public io::Socket {
   [[nodiscard]] io::Address local_address() const override { return real_->local_address(); }
 
   void send(const io::Address& to, std::string_view burst) override {
-    const std::size_t step = joins_bursts_ ? burst.size() : io::kMaxPacketBytes;
+    const std::size_t step = joins_bursts_ && lines == nullptr ? burst.size() : io::kMaxPacketBytes;
     for (std::size_t at = 0; at < burst.size(); at += step) {
-      if (leaving != nullptr) leaving->left = io::system_clock().wall();
-      real_->send(to, burst.substr(at, step));
+      const std::string_view part = burst.substr(at, step);
+      if (lines == nullptr) {
+        transmit(to, part, leaving);
+        continue;
+      }
+      lines->send(line_free_at_, part.size(), [this, to, copy = std::string(part), trip = leaving] {
+        transmit(to, copy, trip);
+      });
     }
   }
 
@@ -75,8 +108,15 @@ class MeteredSocket final : public io::Socket {
   }
 
   Trip* leaving = nullptr;  // Gets the time of each send.
+  Lines* lines = nullptr;
 
  private:
+  void transmit(const io::Address& to, std::string_view bytes, Trip* trip) {
+    if (trip != nullptr) trip->left = io::system_clock().wall();
+    real_->send(to, bytes);
+  }
+
+  Instant line_free_at_;
   int fd_;
   std::unique_ptr<io::Socket> real_;
   bool joins_bursts_;

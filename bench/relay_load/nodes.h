@@ -17,6 +17,7 @@ struct ModelOptions {
   double median_ms = 350;
   int batch = 1;
   int slots = 1;
+  std::size_t pod = 1;
 };
 
 struct FloodOptions {
@@ -30,6 +31,7 @@ struct Stage {
   io::Loop& loop;
   Trips& trips;
   Tally& tally;
+  Lines& lines;
   std::vector<std::string> relays;
   std::string image;
   Duration expire_after;

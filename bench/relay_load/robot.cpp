@@ -36,6 +36,7 @@ class LoadRobot final : public wire::Node, private robot::PilotPorts {
         network_(stage.loop, socket_, key, {}),
         guard_(settings_.limits, settings_.grid),
         robot_(now_, settings_, stage.relays, *this, network_, index) {
+    if (stage.lines.limit()) socket_.lines = &stage.lines;
     network_.drive(*this);
   }
 

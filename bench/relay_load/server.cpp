@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <cmath>
+#include <deque>
 #include <map>
 #include <random>
 
@@ -14,33 +15,17 @@ namespace {
 constexpr double kBatchCost = 0.13;  // Of each further row, against the first.
 
 // Each slot sleeps, and then says "straight on", with a weave that differs between robots.
-class LoadServer final : public wire::Node, private server::Model {
+class Gpu final : public server::Model {
  public:
-  LoadServer(Stage& stage, const io::NodeKey& key)
-      : stage_(stage),
-        random_(stable_hash(key.claim.identity.name)),
-        socket_(stage.loop, true),
-        network_(stage.loop, socket_, key, {}),
-        server_(stage.loop.clock().now(),
-                {key.claim.identity.name, stage.relays, stage.model.slots, stage.model.batch},
-                network_, *this, random_()) {
-    listener_->on_model_ready(stage.loop.clock().now(), "load-1");
-    network_.drive(*this);
-  }
+  Gpu(Stage& stage, Random& random, const MeteredSocket& socket)
+      : stage_(stage), random_(random), socket_(socket) {}
 
-  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
-    server_.on_link_up(now, link, peer);
+  void get_ready(Instant now) { listener_->on_model_ready(now, "load-1"); }
+  void on_timer(Instant now) {
+    while (now >= next_timer()) answer(now);
   }
-  void on_link_down(Instant now, LinkId link) override { server_.on_link_down(now, link); }
-  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
-    server_.on_datagram(now, link, datagram);
-  }
-  void on_timer(Instant now) override {
-    while (!calls_.empty() && now >= calls_.begin()->first) answer(now);
-    if (now >= server_.next_timer()) server_.on_timer(now);
-  }
-  [[nodiscard]] Instant next_timer() const override {
-    return std::min(calls_.empty() ? kNever : calls_.begin()->first, server_.next_timer());
+  [[nodiscard]] Instant next_timer() const {
+    return calls_.empty() ? kNever : calls_.begin()->first;
   }
 
  private:
@@ -109,13 +94,55 @@ class LoadServer final : public wire::Node, private server::Model {
   }
 
   Stage& stage_;
+  Random& random_;
+  const MeteredSocket& socket_;
+  server::ModelListener* listener_ = nullptr;
+  std::multimap<Instant, Call> calls_;
+  WallTime freed_;
+};
+
+class LoadServer final : public wire::Node {
+ public:
+  LoadServer(Stage& stage, const io::NodeKey& key)
+      : random_(stable_hash(key.claim.identity.name)),
+        socket_(stage.loop, true),
+        network_(stage.loop, socket_, key, {}),
+        server_(stage.loop.clock().now(),
+                {key.claim.identity.name, stage.relays, stage.model.slots, stage.model.batch},
+                network_, add_gpus(stage), random_()) {
+    for (Gpu& gpu : gpus_) gpu.get_ready(stage.loop.clock().now());
+    network_.drive(*this);
+  }
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    server_.on_link_up(now, link, peer);
+  }
+  void on_link_down(Instant now, LinkId link) override { server_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    server_.on_datagram(now, link, datagram);
+  }
+  void on_timer(Instant now) override {
+    for (Gpu& gpu : gpus_) gpu.on_timer(now);
+    if (now >= server_.next_timer()) server_.on_timer(now);
+  }
+  [[nodiscard]] Instant next_timer() const override {
+    Instant next = server_.next_timer();
+    for (const Gpu& gpu : gpus_) next = std::min(next, gpu.next_timer());
+    return next;
+  }
+
+ private:
+  std::vector<server::Model*> add_gpus(Stage& stage) {
+    std::vector<server::Model*> models(stage.model.pod);
+    for (server::Model*& model : models) model = &gpus_.emplace_back(stage, random_, socket_);
+    return models;
+  }
+
   Random random_;
   MeteredSocket socket_;
   io::SecureNetwork network_;
-  server::ModelListener* listener_ = nullptr;
+  std::deque<Gpu> gpus_;
   server::Server server_;
-  std::multimap<Instant, Call> calls_;
-  WallTime freed_;
 };
 
 }  // namespace
