@@ -11,6 +11,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 #include <optional>
+#include <thread>
 
 namespace leash::io {
 
@@ -35,6 +36,7 @@ struct Loop::State {
   std::list<asio::signal_set> signals;
   Instant measured_from;
   Duration busy{};
+  Instant rests_until = Instant::min();
 };
 
 Loop::Loop(const Clock& clock, Loop* host)
@@ -56,6 +58,8 @@ void Loop::on_signal(int signal, std::function<void()> handler) {
   state_->await_signal(state_->signals.emplace_back(state_->context, signal), std::move(handler));
 }
 
+void Loop::rest_until(Instant time) { state_->rests_until = time; }
+
 double Loop::take_busy_share() {
   const Instant now = clock_.now();
   const Duration span = now - std::exchange(state_->measured_from, now);
@@ -68,7 +72,10 @@ asio::io_context& Loop::context() { return state_->context; }
 void Loop::work(const std::function<void()>& callback) {
   const Instant start = clock_.now();
   callback();
-  state_->busy += clock_.now() - std::max(start, state_->measured_from);
+  const Instant end = clock_.now();
+  state_->busy += end - std::max(start, state_->measured_from);
+  if (const Instant until = std::exchange(state_->rests_until, Instant::min()); until > end)
+    std::this_thread::sleep_for(until - end);
 }
 
 // Asio waits on CLOCK_MONOTONIC, which may run at another rate than the loop's clock, so each

@@ -28,6 +28,9 @@ class Loop {
   // Calls `handler` on the loop each time that the process gets `signal`.
   void on_signal(int signal, std::function<void()> handler);
 
+  // Once the present callback has returned, nothing wakes the loop until then.
+  void rest_until(Instant time);
+
   // The share of the time since the last call in which the loop was not asleep for want of work.
   // Waiting for a CPU in the middle of its work counts as busy.
   double take_busy_share();

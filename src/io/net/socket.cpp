@@ -15,6 +15,7 @@
 #include "io/net/backlog.h"
 #include "io/net/outbox.h"
 #include "io/net/socket_address.h"
+#include "io/token_bucket.h"
 
 namespace leash::io {
 namespace {
@@ -22,12 +23,15 @@ namespace {
 // Holds one frame from each of 400 cameras that fire together.
 constexpr int kBufferBytes = 8 << 20;
 constexpr int kMostQueuedPackets = 2 * kBufferBytes / 768;
-constexpr std::size_t kBatch = 16;
+constexpr std::size_t kBatch = 64;
 // How long the socket may read, and then work on frames, before the loop's other work gets a turn.
-constexpr Duration kReadingTurn = 300us;
-constexpr Duration kFramesTurn = 100us;
-// The kernel joins the packets of one burst, up to this size.
-constexpr std::size_t kMaxJoinedBytes = 65536;
+constexpr Duration kTurn = 300us;
+// A line spaces a frame's pieces out, and a wake costs more than a piece. So where pieces come one
+// by one more often than this, they gather in the kernel's queue (journal/hub-cost.md).
+constexpr Rate kWakesForPieces{.interval = 500us, .burst = 100};
+// The kernel joins the packets of one burst, up to 64 kB. With that as their stride, all slots
+// would contend for the same lines of the cache.
+constexpr std::size_t kMaxJoinedBytes = 65536 + 1344;
 // An interface gets a new index each time that it is made, as when a modem resets.
 constexpr Duration kIndexLasts = 1s;
 
@@ -74,7 +78,8 @@ Value value_of(const cmsghdr* note) {
 class UdpSocket final : public Socket {
  public:
   UdpSocket(Loop& loop, int fd, Outlet outlet, std::string interface)
-      : clock_(loop.clock()),
+      : loop_(loop),
+        clock_(loop.clock()),
         fd_(fd),
         outlet_(outlet),
         interface_(std::move(interface)),
@@ -146,14 +151,17 @@ class UdpSocket final : public Socket {
   void receive() {
     const Instant start = clock_.now();
     bool behind = read_batch() == kBatch;
-    for (; behind && clock_.now() - start < kReadingTurn; behind = read_batch() == kBatch) {
+    for (; behind && clock_.now() - start < kTurn; behind = read_batch() == kBatch) {
       backlog_.keep();
     }
     behind_since_ = behind ? std::min(behind_since_, start) : kNever;
-    if (behind_since_ < start - Backlog::kMaxBehind) drop_unread();
-    backlog_.serve(kFramesTurn);
+    if (behind && behind_since_ < clock_.now() - Backlog::kMaxBehind) drop_unread();
+    backlog_.serve(kTurn);
     backlog_.keep();
-    if (behind || !backlog_.empty()) resume_.set(start);
+    if (behind || !backlog_.empty()) return resume_.set(start);
+    if (!std::exchange(read_lone_piece_, false)) return;
+    wakes_.take(start, kWakesForPieces);
+    if (wakes_.empty(start, kWakesForPieces)) loop_.rest_until(start + kWakesForPieces.interval);
   }
 
   void drop_unread() {
@@ -181,7 +189,10 @@ class UdpSocket final : public Socket {
                              .msg_controllen = sizeof slot.control};
     }
     const int count = recvmmsg(fd_.number(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
-    for (int i = 0; i < count; ++i) backlog_.take(arrival_in(slots[i], messages[i]));
+    for (int i = 0; i < count; ++i) {
+      read_lone_piece_ |= messages[i].msg_len == kMaxPacketBytes;
+      backlog_.take(arrival_in(slots[i], messages[i]));
+    }
     return count;
   }
 
@@ -210,6 +221,7 @@ class UdpSocket final : public Socket {
     }
   }
 
+  Loop& loop_;
   const Clock& clock_;
   Descriptor fd_;
   Outlet outlet_;
@@ -221,6 +233,8 @@ class UdpSocket final : public Socket {
   Backlog backlog_;
   Instant behind_since_ = kNever;  // Each turn since then has left packets unread.
   std::uint64_t unread_packets_ = 0;
+  bool read_lone_piece_ = false;
+  TokenBucket wakes_;
   Timer resume_;
   Receiver receiver_;
   // Left uncleared, so that a node pays only for the pages that packets reach.
