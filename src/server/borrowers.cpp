@@ -125,6 +125,9 @@ void Borrowers::maintain(Instant now, LinkId in_use) {
 
 void Borrowers::send_due_offers(Instant now) {
   for (Borrower& borrower : borrowers_) {
+    // A relay that throttles sends no receipts.
+    if (borrower.need.throttle_ms() > 0) borrower.repeater.drop_all();
+    borrower.repeater.on_timer(now, borrower.channel);
     // Offers that are nearly due go now, to share this wake-up.
     if (now + kRepeatOffer / 4 >= next_offer(borrower)) send_offer(now, borrower);
   }
@@ -132,7 +135,8 @@ void Borrowers::send_due_offers(Instant now) {
 
 Instant Borrowers::next_timer() const {
   Instant next = next_lending_;
-  for (const Borrower& borrower : borrowers_) next = std::min(next, next_offer(borrower));
+  for (const Borrower& borrower : borrowers_)
+    next = std::min({next, next_offer(borrower), borrower.repeater.next_timer()});
   return next;
 }
 

@@ -55,7 +55,7 @@ void Logic::on_datagram(Instant now, LinkId link, std::string_view datagram) {
       return borrowers_.on_order_news(now, *from, message.order_news());
     case wire::Envelope::kReceipt:
       from->courier.on_receipt(now, from->channel, message.receipt());
-      return;
+      return from->repeater.on_receipt(now, message.receipt());
     case wire::Envelope::kDirectory:
       return from->directory.Swap(message.mutable_directory());
     default:

@@ -254,7 +254,7 @@ class Lone final : public Logic, private ModelListener {
       // An offer in an earlier answer would say that the later rows had been lost.
       if (asker != nullptr && i + 1 == call.rows.size())
         borrowers_.fill_offer(now, *asker, *answer.mutable_offer());
-      if (asker != nullptr) asker->channel.send(message);
+      if (asker != nullptr) asker->repeater.send(now, asker->channel, message, row.wanted_until);
       if (i == 0 && answer.outcome() != wire::Answer::FAILED) {
         answer.set_call_us(wire::to_wire(now - call.started));
         answer.set_call_rows(call.rows.size());

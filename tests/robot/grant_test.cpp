@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/stamp.h"
+
 namespace leash::robot {
 namespace {
 
@@ -30,6 +32,27 @@ TEST(Grant, FramesThatGetNoAnswerGoOnlyAtTheBookedRate) { EXPECT_EQ(frames_sent(
 TEST(Grant, MayAllowLostFramesToBeReplacedAtOnce) { EXPECT_EQ(frames_sent(3, false), 5); }
 TEST(Grant, EachAnswerBringsTheNext) { EXPECT_EQ(frames_sent(1, true), 30); }
 TEST(Grant, WithNoBoundGetsEveryFrame) { EXPECT_EQ(frames_sent(0, false), 30); }
+
+TEST(Grant, AFrameBeyondThoseGrantedWaitsForAnEchoThatShowsTheLastToBeLost) {
+  wire::Path path;
+  wire::Echo echo;
+  echo.set_send_from_us(0);
+  echo.set_frames(1);
+  echo.set_apart_ms(950);
+  Grant grant;
+  const Instant sent{1h};
+  const Instant later = sent + 100ms;
+  grant.on_echo(sent, echo, path);
+  grant.on_sent(sent, FrameNumber{1}, sent, 1000, path);
+  echo.set_heartbeat_sent_us(wire::to_wire(sent + 1ms));  // It may have overtaken the frame.
+  grant.on_echo(later, echo, path);
+  EXPECT_FALSE(grant.allows(later, later));
+  echo.set_heartbeat_sent_us(wire::to_wire(grant.overdue_after(sent)));
+  grant.on_echo(later, echo, path);
+  EXPECT_TRUE(grant.allows(later, later));
+  grant.on_sent(later, FrameNumber{2}, later, 1000, path);
+  EXPECT_FALSE(grant.allows(later + 100ms, later + 100ms));
+}
 
 }  // namespace
 }  // namespace leash::robot

@@ -34,6 +34,7 @@ bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& mes
   }
   if (message.has_receipt()) {
     robot.courier.on_receipt(now, robot.channel, message.receipt());
+    robot.repeater.on_receipt(now, message.receipt());
     return true;
   }
   if (!message.has_frame()) return false;

@@ -45,6 +45,8 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
   }
   if (!message.has_answer()) return false;
   wire::Answer& answer = *message.mutable_answer();
+  // One receipt does for all the rows of a call. A busy relay sends none, and gets no repeats.
+  if (answer.has_offer() && server.throttle == 0s) server.channel.acknowledge();
   parts_.shadows.on_answer(now, server, answer);
   if (server.is_shadow()) return true;
   if (answer.request() == 0) {
@@ -55,7 +57,6 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
   }
   const std::optional<Job> job = server.finish(now, answer);
   RobotLink* robot = job ? parts_.delivery.on_answer(now, server, *job, answer) : nullptr;
-  if (!job) parts_.counts.add(Event::kAnswerStale);
   if (answer.has_offer()) on_offer(now, server, *answer.mutable_offer());
   if (job && robot != nullptr) {
     parts_.scheduler.on_answer(now, *robot, *job, answer.outcome() == wire::Answer::REFUSED);
@@ -92,6 +93,7 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
     parts_.delivery.on_overdue(now, server, *job);
   }
   give_up(now, server, server.take_swallowed(now));
+  give_up(now, server, server.take_missing(offer));
   parts_.scheduler.on_offer(now, server);
 }
 

@@ -7,7 +7,8 @@ namespace leash::robot {
 bool Grant::allows(Instant now, Instant captured, bool deaf) const {
   if (captured < from_) return false;
   if (unanswered_.empty() || captured >= unanswered_.back().captured + apart_) return true;
-  return !deaf && unanswered_.size() < frames_ && now >= unanswered_.back().overdue;
+  // Beyond the granted frames, a heartbeat must have got through since the last was overdue.
+  return !deaf && (unanswered_.size() < frames_ ? now : echoed_) >= unanswered_.back().overdue;
 }
 
 void Grant::on_sent(Instant now, FrameNumber frame, Instant captured, std::size_t bytes,
@@ -19,6 +20,7 @@ void Grant::on_sent(Instant now, FrameNumber frame, Instant captured, std::size_
 
 bool Grant::on_echo(Instant now, const wire::Echo& echo, wire::Path& path) {
   from_ = echo.has_send_from_us() ? wire::to_instant(echo.send_from_us()) : kNever;
+  echoed_ = wire::to_instant(echo.heartbeat_sent_us());
   frames_ = echo.frames();
   apart_ = echo.apart_ms() * 1ms;
   const std::size_t before = unanswered_.size();

@@ -44,6 +44,7 @@ class Grant {
   static constexpr std::size_t kMostRemembered = 16;
 
   Instant from_ = kNever;
+  Instant echoed_ = Instant::min();  // When the heartbeat left that was last echoed.
   std::size_t frames_ = 0;
   Duration apart_{};
   boost::circular_buffer<Sent> unanswered_{kMostRemembered};

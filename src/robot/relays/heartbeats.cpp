@@ -143,9 +143,10 @@ Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const
   const Instant sent = relay.path().last_sent();
   const Instant overdue = primary->path().overdue_at();
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle) return next;
+  // A deaf robot can learn nothing of its relays, but its frames wait for the primary's first echo.
+  const bool hurried = in_turn_ && (!deaf_ || &relay == primary);
   const Duration probe =
-      std::max(in_turn_ && !deaf_ ? kProbePeriod : kIdleProbePeriod, probe_gap_) +
-      primary->throttle / 2;
+      std::max(hurried ? kProbePeriod : kIdleProbePeriod, probe_gap_) + primary->throttle / 2;
   // Other robots have done the first wait.
   const bool warned = alarmed_ > primary->path().echoed()[0];
   return std::min(next, std::max(warned ? alarmed_ : overdue, sent + probe));

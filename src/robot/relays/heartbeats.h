@@ -58,7 +58,7 @@ class Heartbeats {
   Instant answer_due_ = kNever;
   Instant alarmed_ = Instant::min();
   bool doubts_ = false;
-  bool deaf_ = false;       // No relay answers, as in a roam, so quick probes could show nothing.
+  bool deaf_ = false;       // No relay answers, as in a roam.
   bool unsettled_ = false;  // The primary's last round trip was far from the usual.
   double radio_loss_ = 0;   // Of the last few heartbeats to standbys.
   Duration probe_gap_{};    // The least.

@@ -295,7 +295,7 @@ class Pod final : public Logic, private Gpu::Owner {
     if (is_last) answer.set_call_rows(rows);
     if (Borrower* asker = borrowers_.find(row.asker)) {
       if (is_last) borrowers_.fill_offer(now, *asker, *answer.mutable_offer());
-      asker->channel.send(message);
+      asker->repeater.send(now, asker->channel, message, row.wanted_until);
     }
     if (is_last && answer.outcome() != wire::Answer::FAILED)
       answer.set_call_us(wire::to_wire(took));

@@ -58,7 +58,7 @@ void Channel::describe(Instant now, Intake& intake) {
 }
 
 Arrivals::Order Channel::note(const Header& header) {
-  const Arrivals::Order order = arrivals_.note(header.sequence);
+  const Arrivals::Order order = arrivals_.note(received_ = header.sequence);
   if (order == Arrivals::Order::kNewest) path_.set_loss(header.loss);
   if (!assemblies_.empty() && !assemblies_.front().layout().in_parts &&
       arrivals_.forgotten(assemblies_.front().first())) {

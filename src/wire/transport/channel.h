@@ -19,6 +19,11 @@ namespace leash::wire {
 // The datagrams that one Receipt tells of.
 inline constexpr Sequence kReceiptCovers = 64;
 
+inline bool names(const Receipt& receipt, Sequence sequence) {
+  const Sequence age = receipt.newest() - sequence;
+  return age < kReceiptCovers && (receipt.arrived() >> age & 1) != 0;
+}
+
 struct Part {
   Piece piece;
   std::string_view bytes;
@@ -40,6 +45,8 @@ class Channel {
 
   // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.
   Received receive(Instant now, std::string_view datagram, Envelope& message);
+  // Tells the far end's Repeater that this message has come, and which of those before it.
+  void acknowledge() { send_receipt(received_); }
   // Tells the far end's Courier how its bursts fare, and frees those that will never be whole.
   void describe(Instant now, Intake& intake);
 
@@ -72,6 +79,7 @@ class Channel {
   LinkId link_;
   Network* network_;
   Sequence next_sequence_ = 0;
+  Sequence received_ = 0;  // The last datagram's.
   Path path_;
   std::vector<Assembly> assemblies_;
   std::uint32_t cut_short_ = 0;

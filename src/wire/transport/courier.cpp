@@ -24,11 +24,6 @@ constexpr Duration kLongestProbeGap = 200ms;
 // No plan could come over a longer one. So it is a spell, and must not time what follows it.
 constexpr Duration kLongestUsefulRoundTrip = 500ms;
 
-bool names(const Receipt& receipt, Sequence sequence) {
-  const Sequence age = receipt.newest() - sequence;
-  return age < kReceiptCovers && (receipt.arrived() >> age & 1) != 0;
-}
-
 }  // namespace
 
 void Courier::send(Instant now, Channel& channel, const Envelope& message, Instant useless) {
