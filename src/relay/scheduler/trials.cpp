@@ -17,17 +17,23 @@ constexpr Duration kTrialSlack = kShortestTrialPeriod / 2;
 constexpr Duration kProbeLeftFor = 1s;
 // Of one frame. While most servers are out, few robots have turns, and so few frames come.
 constexpr int kMostCopies = 3;
+constexpr double kUnsuitedTrialCosts = 3;  // Calls: its own, and what a braked robot then needs.
 
 // On a full tier a trial costs more than its slot time: the frame that it holds up brakes a robot.
 // That is seldom worth it for a robot whose limits no plan has ever kept.
+bool is_unsuited(const RobotLink& robot, const Tier& tier) {
+  return !robot.standing.proven &&
+         robot.standing.versions.of(tier.version).breaker.cause() == wire::OVER_LIMITS;
+}
+
 Duration trial_period(const RobotLink& robot, const Tier& tier) {
   // A frame that fills the way to a server holds up every other, however many slots are spare.
   if (robot.standing.undelivered > 0 &&
       std::ranges::any_of(tier.members(), [&](auto* server) { return is_bulky(robot, *server); }))
     return std::min(robot.standing.undelivered * kUsualTrialPeriod, kLongestTrialPeriod);
+  if (!is_unsuited(robot, tier) || tier.needed == 0 || RetryBudget::has_spare_slot(tier))
+    return kUsualTrialPeriod;
   const Breaker& breaker = robot.standing.versions.of(tier.version).breaker;
-  const bool unsuited = !robot.standing.proven && breaker.cause() == wire::OVER_LIMITS;
-  if (!unsuited || tier.needed == 0 || RetryBudget::has_spare_slot(tier)) return kUsualTrialPeriod;
   return std::min(breaker.failures() * kUsualTrialPeriod, kLongestTrialPeriod);
 }
 
@@ -89,7 +95,7 @@ void review_breakers(RobotLink& robot, const Pool& pool, bool faster) {
 
 void on_trial_sent(Instant now, RobotLink& robot, Tier& tier, Pool& pool) {
   robot.standing.versions[tier.version].tried = now;
-  pool.retries.spend(tier);
+  pool.retries.spend(tier, is_unsuited(robot, tier) ? kUnsuitedTrialCosts : 1);
 }
 
 bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {

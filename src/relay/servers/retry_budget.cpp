@@ -41,9 +41,9 @@ bool RetryBudget::allows(Instant now, const Tier& tier, Instant tried) {
   return credit_s_ > (tried == first_tried_ ? 0 : tier.call_s(1));
 }
 
-void RetryBudget::spend(Tier& tier) {
+void RetryBudget::spend(Tier& tier, double calls) {
   if (!has_spare_slot(tier)) {
-    credit_s_ -= tier.call_s(1);
+    credit_s_ -= calls * tier.call_s(1);
     first_tried_ = kNever;
   }
   ++tier.retries;

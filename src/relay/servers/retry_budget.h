@@ -17,7 +17,7 @@ class RetryBudget {
   // short, that which has waited longest goes first.
   bool allows(Instant now, const Tier& tier, Instant tried);
   // A retry has gone to the tier.
-  void spend(Tier& tier);
+  void spend(Tier& tier, double calls = 1);
   // One is still running there. If it is `overdue`, it has not paid for the time that has
   // `elapsed`.
   void count_running(Tier& tier, const Job& job, Duration elapsed);
