@@ -50,7 +50,7 @@ TEST(Losses, ALineThatLosesOnePacketInThirtyCostsLittle) {
 TEST(Losses, ALineThatDropsWholeRequestsSeldomStopsARobot) {
   const std::string_view drops =
       "{kind = 'line_down', target = 'site', at_s = 8, for_s = 0.015, every_s = 0.31}";
-  EXPECT_LT(smooth_site(kSoundRadio, drops).stops_per_100m, 2.5);
+  EXPECT_LT(smooth_site(kSoundRadio, drops).stops_per_100m, 0.5);
 }
 
 }  // namespace
