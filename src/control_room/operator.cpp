@@ -126,6 +126,11 @@ class Call {
     return site.empty() && !key_.passes.empty() && !key_.only_these_sites;
   }
 
+  [[nodiscard]] bool is_customers() const {
+    const std::string& site = key_.claim.identity.site;
+    return !site.empty() && site != wire::kEstate;
+  }
+
  private:
   [[nodiscard]] wire::History::Entry lift_of(const wire::Order& order) const {
     wire::History::Entry entry;
@@ -248,7 +253,10 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
   order = TRY(call->complete(order, robots));
   // It must outrank every model that is in force. A site that is out of reach must not keep the
   // others on a bad one.
-  Round before = call->run({.site = order.robots().site(), .spares_the_silent = true});
+  Errand reading{.site = order.robots().site(), .spares_the_silent = true};
+  // A customer is told only of the versions that it names.
+  if (call->is_customers()) reading.roll_call = order;
+  Round before = call->run(reading);
   if (std::ranges::none_of(before.sites, &Findings::caught_up)) return reply_to_no_change(before);
   std::erase_if(before.sites, [](const Findings& site) { return !site.caught_up; });
   // The clock ranks it above those that only a robot from elsewhere, or a relay or site that is
@@ -261,8 +269,12 @@ Result<Reply> Operator::model(const std::string& version, const std::string& fal
       order.set_rank(std::max(order.rank(), other.rank() + 1));
     }
   }
-  if (!served.contains(version) && !manner.force) return fail_for_lack_of(version, "", served);
   const std::string& needed = last_resort_of(order);
+  for (const std::string& named : {version, needed}) {
+    if (call->is_customers() && !served.contains(named) && !manner.force)
+      return fail("no server has the version {}; add --force to order it", in_quotes(named));
+  }
+  if (!served.contains(version) && !manner.force) return fail_for_lack_of(version, "", served);
   for (const Findings& site : before.sites) {
     if (std::ranges::count(site.versions, needed) == 0 && !manner.force)
       return fail_for_lack_of(needed, site.site, {site.versions.begin(), site.versions.end()});

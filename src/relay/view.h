@@ -26,6 +26,7 @@ struct Delays {
 
 struct OrdersView {
   std::vector<wire::Order> in_force;
+  std::uint32_t of_zone = 0;         // On a hub, so many come first that are not the estate's.
   bool catching_up = false;          // It steers no robot meanwhile.
   std::vector<std::string> awaited;  // The members whose orders it lacks, or may lack.
   bool gives_orders = false;         // Its site does, as far as this relay knows.

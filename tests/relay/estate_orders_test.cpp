@@ -388,6 +388,22 @@ TEST_P(EstateOrdersAtRandom, NoHubSteersWithoutAConfirmedOrder) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EstateOrdersAtRandom, testing::Range(1, 7));
 
+TEST(EstateBooks, TheRateOfChangesRefusesNoHold) {
+  EstateBooks books(EstateOrderOptions{});
+  const Instant now{1h};
+  std::uint32_t series = 0;
+  const auto admits_lift = [&](Instant at) {
+    return books.admit(at, "shop", lift_by("", hold_by("", ++series, "shop"))).has_value();
+  };
+  while (admits_lift(now)) ASSERT_LT(series, 60);
+  wire::Order limit = hold_by("shop/operator", ++series, "shop");
+  limit.set_kind(wire::Order::LIMIT);
+  EXPECT_FALSE(books.admit(now, "shop", limit));
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(books.admit(now, "shop", hold_by("", ++series, "shop")));
+  EXPECT_FALSE(admits_lift(now + 2s));
+  EXPECT_TRUE(admits_lift(now + 3s));
+}
+
 TEST(EstateBooks, ARobotsCopyRestoresItsOwnSiteAlone) {
   const host::OrderSeals seals{io::new_keyring()};
   const EstateOrderOptions options{

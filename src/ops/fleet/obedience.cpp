@@ -35,10 +35,20 @@ void add_unasked_robots(const Overview& fleet, InForce& one) {
   for (const auto& [name, robot] : fleet.registry.robots()) {
     const RobotState& state = robot.state;
     if (state.has_sign_off() || (is_heard(state) && !one.lacking.contains(robot.relay))) continue;
+    if (one.spares_customers && (!customer_of(state).empty() || one.spared.contains(robot.relay)))
+      continue;
     if (orders::selects(*one.order, name) &&
         std::ranges::count(state.obeys(), id) + std::ranges::count(state.disobeys(), id) == 0) {
       one.others.push_back(as_text(name));
     }
+  }
+}
+
+void spare_other_zones(const Overview& fleet, const std::string& zone, InForce& one) {
+  for (const RelayState& hub : fleet.states.relays()) {
+    if (hub.zone() == zone) continue;
+    one.spared.insert(hub.name());
+    one.lacking.erase(hub.name());
   }
 }
 
@@ -141,9 +151,13 @@ std::vector<InForce> in_force(const Overview& fleet) {
     if (!relay.catching_up() && relay.up_ms() > kCatchesUpWithinMs) steering.insert(relay.name());
   }
   for (const RelayState& relay : fleet.states.relays()) {
-    for (const wire::Order& order : relay.orders()) {
+    for (std::uint32_t place = 0; const wire::Order& order : relay.orders()) {
       InForce& one = by_id[key_of(order)];
-      if (std::exchange(one.order, &order) == nullptr) one.lacking = steering;
+      one.spares_customers = place++ < relay.orders_of_zone();
+      if (std::exchange(one.order, &order) == nullptr) {
+        one.lacking = steering;
+        if (one.spares_customers && !order.regional()) spare_other_zones(fleet, relay.zone(), one);
+      }
       one.lacking.erase(relay.name());
     }
   }

@@ -23,6 +23,8 @@ struct InForce {
   std::set<std::string> unmatched;  // Its names and patterns that fit no robot.
   std::set<std::string> lacking;    // Relays, or sites, that steer without it.
   bool is_stale = false;            // It was in force when a relay last knew.
+  bool spares_customers = false;    // A zone's own key gave it.
+  std::set<std::string> spared;     // The hubs of other zones, unless it is for them too.
   // These two are only of a region.
   std::set<std::string> sites;
   std::set<std::string> unknown_at;

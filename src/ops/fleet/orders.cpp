@@ -91,6 +91,7 @@ std::map<std::string, std::vector<std::string>> foreign_orders(const Overview& f
 
 void add_orders(const relay::OrdersView& orders, RelayState& state) {
   state.mutable_orders()->Add(orders.in_force.begin(), orders.in_force.end());
+  state.set_orders_of_zone(orders.of_zone);
   state.set_catching_up(orders.catching_up);
   state.mutable_awaited()->Add(orders.awaited.begin(), orders.awaited.end());
   state.set_orders_unsaved(orders.disk_trouble);

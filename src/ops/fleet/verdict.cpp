@@ -375,7 +375,8 @@ class Judge {
       }
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
-      if (state.orders_unready() && !state.catching_up()) unready.push_back(state.name());
+      if (state.orders_unready() && !state.catching_up() && gives_orders(state.zone()))
+        unready.push_back(state.name());
       absent.insert(state.absent_seeds().begin(), state.absent_seeds().end());
       if (state.gives_orders() && !state.catching_up()) {
         members.insert(state.awaited().begin(), state.awaited().end());
@@ -408,10 +409,15 @@ class Judge {
     tell(closed, "relay_closed", "without servers");
     tell(apart, "relays_apart", "out of touch with other relays");
     tell(overloaded, "relay_overloaded", "overloaded");
-    if (std::ranges::none_of(fleet_.states.relays(), &RelayState::gives_orders)) return;
     tell(unready, "orders_unready",
          "keeping orders from being confirmed, for want of a keyring that lists an operator, or of "
          "the other relays in `relays`");
+  }
+
+  [[nodiscard]] bool gives_orders(const std::string& zone) const {
+    return std::ranges::any_of(fleet_.states.relays(), [&](const RelayState& relay) {
+      return relay.gives_orders() && relay.zone() == zone;
+    });
   }
 
   // A customer is told nothing of servers, and of hubs only this.

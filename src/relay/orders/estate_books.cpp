@@ -69,9 +69,10 @@ const EstateBooks::Shelf& EstateBooks::find(const std::string& site) const {
   return found == shelves_.end() ? empty_ : found->second;
 }
 
-Result<> EstateBooks::pay_for_change(Instant now, const std::string& site) {
+Result<> EstateBooks::pay_for_change(Instant now, const std::string& site, bool is_hold) {
   if (site == wire::kEstate) return {};
-  if (changes_[site].is_spent(now))
+  // The book's room bounds holds, and the lifts that would make more room wait for their price.
+  if (changes_[site].is_spent(now) && !is_hold)
     return fail("this site changes its orders too often; wait a second");
   changes_[site].pay(now, kChangeCosts, kChangesSavedUp);
   return {};
@@ -95,7 +96,7 @@ Result<> EstateBooks::check(const std::string& site, const wire::Order& order) c
 
 Result<> EstateBooks::admit(Instant now, const std::string& site, const wire::Order& order) {
   TRY(check(site, order));
-  return has(site, order) ? Result<>() : pay_for_change(now, site);
+  return has(site, order) ? Result<>() : pay_for_change(now, site, orders::holds(order));
 }
 
 Result<> EstateBooks::admit(Instant now, const std::string& site,
@@ -109,7 +110,7 @@ Result<> EstateBooks::admit(Instant now, const std::string& site,
                          (site == wire::kEstate || known->robots().site() == site);
   if (!is_shared) TRY(check_owner(site, lift.order()));
   if (known == nullptr) TRY(check_room_for_ids(site, book));
-  return pay_for_change(now, site);
+  return pay_for_change(now, site, false);
 }
 
 void EstateBooks::give(const wire::Order& order) {

@@ -61,7 +61,7 @@ class EstateBooks {
   };
 
   [[nodiscard]] const Shelf& find(const std::string& site) const;
-  Result<> pay_for_change(Instant now, const std::string& site);
+  Result<> pay_for_change(Instant now, const std::string& site, bool is_hold);
   void merge(const std::string& site, const wire::Book& book, const wire::History& history = {});
 
   const EstateOrderOptions& options_;

@@ -287,6 +287,7 @@ void Marshal::describe(Instant now, View& view) const {
     if (shown.disk_trouble.empty()) shown.disk_trouble = voting_.disk_trouble();
     if (!voting_.is_sure()) shown.awaited = voting_.awaited(now);
     shown.catching_up |= !voting_.is_sure();
+    shown.of_zone = shown.in_force.size();
     estate_.describe(shown.in_force);
   }
   for (RobotView& seen : view.robots) {

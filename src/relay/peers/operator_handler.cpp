@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/try.h"
@@ -21,6 +22,12 @@ constexpr Duration kCallingARobotCosts = 50us;  // And 1 µs for each byte that 
 constexpr Duration kRequestsSavedUp = 1s;
 
 bool is_customer(const std::string& site) { return !site.empty() && site != wire::kEstate; }
+
+bool names_version(const wire::OrderRequest& request, const std::string& version) {
+  return std::ranges::any_of(std::array{&request.give(), &request.roll_call()}, [&](auto* order) {
+    return order->version() == version || order->fallback() == version;
+  });
+}
 
 void add_orders(const wire::OrderRequest& request, const orders::Book& book,
                 const orders::History& history, wire::OrderReport& report) {
@@ -107,6 +114,8 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
   caller.site.empty() ? answer_for_site(now, caller, request, report)
                       : answer_for_estate(now, caller, request, report);
   for (const ServerLink& server : parts_.pool.servers()) {
+    // A version may be one customer's own.
+    if (is_customer(caller.site) && !names_version(request, server.model_version())) continue;
     if (server.serving(now) && std::ranges::count(report.versions(), server.model_version()) == 0) {
       report.add_versions(server.model_version());
     }

@@ -93,6 +93,17 @@ def test_the_vendor_is_told_of_a_site_that_has_no_robot(estate):
     assert order(estate, "vendor", "hold", "--site", "c1", "--why", "spill")["problems"] == []
 
 
+def test_a_customer_learns_of_no_version_that_it_has_not_named(make_site):
+    estate = Estate(make_site(relays=0))
+    estate.serve(Kserve(ahead, version="hidden-1").url)
+    estate.customer("c1", "tray")
+    estate.customer("c2", "hidden")
+    estate.robot("c2/hidden").drives()
+    order(estate, "c2", "model", "hidden-1", "--all", "--why", "its own", "--wait")
+    order(estate, "c2", "model", "hidden-1", "--fallback", "x", "--all", "--why", "slip", status=2)
+    order(estate, "c1", "model", "x", "--all", "--why", "slip", status=2)
+
+
 def test_a_hold_outlasts_a_lost_zone_and_wiped_hubs_and_binds_a_robot_that_was_off(make_site):
     estate = open_estate(make_site, 6, 3)
     hidden = estate.robot("c2/hidden").drives()

@@ -1,5 +1,6 @@
 """The vendor sees every customer from one address, and a customer sees itself alone."""
 import json
+import shutil
 
 from rig import Kserve, slow, steady, wait_for
 from rig.estate import Estate
@@ -46,3 +47,24 @@ def test_status_of_an_estate(make_site):
     estate.keys("revoke", "c2/")
     revoked = ask("--key", "c2/operator.key")
     assert revoked.returncode == 2 and not revoked.stdout
+
+
+def test_an_order_from_a_zones_own_key_is_missed_in_no_other_zone(make_site):
+    site = make_site(relays=0)
+    estate = Estate(site, hubs=4, zones=2)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    assert site.leash("keys", "issue", "zone-0.toml", "ana", "--role", "operator").returncode == 0
+    for hub in 0, 2:
+        shutil.copy(site.folder / "zone-0.toml", site.folder / f"hub-{hub}/zone.toml")
+    estate.customer("c1", "tray")
+    robot = estate.robot("c1/tray", hubs=[1, 3]).drives()
+    hold = site.leash("order", "hold", "--all", "--why", "drill", "--key", "ana.key",
+                      "--relay", estate.addresses[0])
+    assert hold.returncode == 0, hold.stderr
+    robot.drives(6, 60)  # Status excuses a hub in its first seconds.
+
+    def said():
+        return site.leash("status", estate.addresses[0]).stdout
+
+    assert wait_for(lambda: said().startswith("WELL"), 30), said()
+    assert "drill. It binds none of the robots" in said()
