@@ -1,48 +1,28 @@
 // A server of several GPUs. Relays send single frames on credit, which wait in one queue, and each
 // GPU takes a batch as it falls idle. docs/pods.md explains it.
 #include <algorithm>
-#include <list>
 #include <map>
 #include <optional>
 #include <ranges>
 #include <utility>
 
-#include "server/lender.h"
 #include "server/logic.h"
-#include "server/pod/credit.h"
 #include "server/pod/governor.h"
-#include "server/pod/meter.h"
+#include "server/pod/queue.h"
 #include "server/pod/rack.h"
-#include "server/pod/suspects.h"
+#include "server/pod/whole_slots.h"
 #include "wire/stamp.h"
 
 namespace leash::server {
 namespace {
 
-// While more than one slot in so many is idle, no batch waits to fill and no row is turned away.
+// While more than one slot in so many is idle, no batch waits to fill and rows beyond a
+// relay's credit may run.
 constexpr int kOneIdleIn = 4;
 constexpr Duration kInUseFor = 1s;  // After a request.
 
 // Any relay may send any number.
 double believable(float number) { return number > 0 ? std::clamp<double>(number, 1e-6, 1e6) : 0; }
-
-// What a pod keeps of one relay.
-struct Tab {
-  Claim claim;
-  Meter meter;
-  Suspects suspects;
-};
-
-// With no batches to fill and no other site to share with, a frame does best to wait at its relay,
-// which sees every pod's idle slots and has the newest frame. Such a pod lends whole slots, as a
-// lone GPU does. On credit, a slow model would drive half as far (journal/pods.md).
-struct WholeSlots {
-  WholeSlots(Borrowers& borrowers, int most, std::uint64_t seed)
-      : loans(most), lender(borrowers, loans, seed) {}
-
-  Slots loans;  // They hold no calls.
-  Lender lender;
-};
 
 class Pod final : public Logic, private Gpu::Owner {
  public:
@@ -151,9 +131,8 @@ class Pod final : public Logic, private Gpu::Owner {
     const Instant useless = std::min(row->useless, row->wanted_until);
     const Seat seat = seat_for(now, useless - Duration(request.sooner_us()), useless, planned,
                                alone, rack_.usual(), rack_.slots());
-    const auto due = [](const PodRow& one) { return one.seat.due; };
-    const PodRow& queued = *queue_.insert(std::ranges::upper_bound(queue_, seat.due, {}, due),
-                                          {std::move(*row), from.link(), seat, doubted});
+    tab.held[request.id()] = kNever;
+    const PodRow& queued = queue_.add({std::move(*row), from.link(), seat, doubted});
     for (Gpu& gpu : rack_.gpus()) {
       if (!rack_.takes_rows(gpu) && !doubted && gpu.is_rested(now))
         gpu.start(now, {queued}, /*is_copy=*/true);
@@ -164,9 +143,9 @@ class Pod final : public Logic, private Gpu::Owner {
 
   [[nodiscard]] bool is_overdrawn(const Borrower& from, const wire::Request& request) const {
     if (borrowers_.is_shadow()) return false;
-    if (!whole_) return tabs_.at(from.link()).meter.overdrawn();
+    if (!whole_) return tab_of(from).meter.overdrawn();
     // One call may wait for each slot that is lent.
-    return std::ssize(rows_of(from)) >= lent_to(from) * (request.may_wait() ? 2 : 1);
+    return std::ssize(tab_of(from).held) >= whole_->lent_to(from) * (request.may_wait() ? 2 : 1);
   }
 
   [[nodiscard]] bool is_running(const Borrower& relay, const std::string& robot) const {
@@ -190,21 +169,16 @@ class Pod final : public Logic, private Gpu::Owner {
   }
 
   void hand_back_if(Instant now, wire::Answer::Outcome outcome, const auto& goes_back) {
-    for (auto row = queue_.begin(); row != queue_.end();) {
-      if (!goes_back(*row)) {
-        ++row;
-        continue;
-      }
-      PodRow gone = std::move(*row);
-      row = queue_.erase(row);
-      if (Borrower* to = borrowers_.find(gone.asker)) hand_back(now, *to, gone.answer, outcome);
+    for (PodRow& row : queue_.take_if(goes_back)) {
+      tabs_[row.asker].held.erase(row.answer.request());
+      if (Borrower* to = borrowers_.find(row.asker)) hand_back(now, *to, row.answer, outcome);
     }
   }
 
   // Call it before the queue changes, or a GPU starts or ends a call.
   void count_waits(Instant now) {
     const Duration elapsed = now - std::exchange(counted_, now);
-    if (idle_ == 0) governor_.on_waited(elapsed * std::ssize(queue_));
+    if (idle_ == 0) governor_.on_waited(elapsed * std::ssize(queue_.rows()));
     if (gatherer_ != nullptr) gatherer_->gathered += elapsed;
   }
 
@@ -216,11 +190,11 @@ class Pod final : public Logic, private Gpu::Owner {
                  [&](const PodRow& row) { return rack_.slots() == 0 || now >= row.seat.gives_up; });
     // The GPUs take turns to be asked first, so that all stay timed.
     const std::size_t count = rack_.gpus().size();
-    for (std::size_t turn = 0, first = batches_; turn < count && !queue_.empty(); ++turn) {
+    for (std::size_t turn = 0, first = batches_; turn < count && !queue_.rows().empty(); ++turn) {
       Gpu& gpu = rack_.gpus()[(first + turn) % count];
       while (rack_.takes_rows(gpu) && gpu.free_slots(now) > 0 && feed(now, gpu)) --idle_;
     }
-    for (const PodRow& row : queue_) serve_at_ = std::min(serve_at_, row.seat.gives_up);
+    for (const PodRow& row : queue_.rows()) serve_at_ = std::min(serve_at_, row.seat.gives_up);
   }
 
   // True if the GPU has taken a batch.
@@ -228,27 +202,13 @@ class Pod final : public Logic, private Gpu::Owner {
     // A GPU whose calls go ahead may never fall idle.
     if (gpu.model().lead() > 0s) offer_trial(now, gpu);
     if (gpu.free_slots(now) == 0) return true;
-    std::vector<std::list<PodRow>::iterator> rows;
-    std::vector<Seat> seats;
-    for (auto row = queue_.begin(); row != queue_.end(); ++row) {
-      if (!row->version.empty() && row->version != gpu.version) continue;
-      if (row->seat.alone && !rows.empty()) continue;
-      rows.push_back(row);
-      seats.push_back(row->seat);
-    }
-    if (rows.empty()) return false;
-    const Batch batch =
-        next_batch(now, seats, gpu.model().call_times(), rack_.usual(), !has_slack());
-    if (now < batch.not_before) {
-      serve_at_ = std::min(serve_at_, batch.not_before);
-      gatherer_ = &gpu;
+    auto [taken, not_before] = queue_.take_batch(now, gpu, rack_.usual(), !has_slack());
+    if (taken.empty()) {
+      serve_at_ = std::min(serve_at_, not_before);
+      if (not_before != kNever) gatherer_ = &gpu;
       return false;
     }
-    std::vector<PodRow> taken;
-    for (const auto row : rows | std::views::take(batch.rows)) {
-      taken.push_back(std::move(*row));
-      queue_.erase(row);
-    }
+    for (const PodRow& row : taken) tabs_[row.asker].held[row.answer.request()] = now;
     ++batches_;
     gpu.start(now, std::move(taken));
     return true;
@@ -284,8 +244,7 @@ class Pod final : public Logic, private Gpu::Owner {
   void answer(Instant now, const Gpu::Run& run, PodRow& row, RowOutput output, Duration took,
               bool is_last) {
     const std::size_t rows = run.rows.size();
-    if (const auto tab = tabs_.find(row.asker); tab != tabs_.end())
-      note_outcome(now, tab->second, run, row, output, took);
+    tabs_[row.asker].on_outcome(now, run, row, output, took, rack_.usual());
     // The model's words may quote any row of the batch.
     if (!output && rows > 1) output.error().message = "the model failed on a batch that held it";
     wire::Envelope message;
@@ -303,107 +262,46 @@ class Pod final : public Logic, private Gpu::Owner {
       borrowers_.send_copy(now, row.asker, row.standby, message);
   }
 
-  // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
-  void note_outcome(Instant now, Tab& tab, const Gpu::Run& run, const PodRow& row,
-                    const RowOutput& output, Duration took) {
-    const std::size_t rows = run.rows.size();
-    const std::string& robot = row.answer.robot();
-    if (!output && output.error().kind == Failure::kRejected && run.gpu_is_sound) {
-      tab.suspects.on_rejected(now, robot);
-      if (rows > 1) tab.meter.charge(took);
-    } else if (now >= row.wanted_until) {
-      if (row.seat.alone) tab.meter.charge(took);
-    } else if (output) {
-      tab.suspects.on_answered(robot);
-    } else if (output.error().kind != Failure::kBusy ||
-               took > 2 * time_of(rack_.usual(), static_cast<int>(rows))) {
-      // A row is left unanswered if the search for a bad one runs out of time. Far more often it is
-      // the proof that withholds a batch, at no robot's fault.
-      tab.suspects.on_failed(robot);
-    }
-  }
-
-  struct Held {
-    std::uint64_t request = 0;
-    Instant started = kNever;
-  };
-
-  [[nodiscard]] std::vector<Held> rows_of(const Borrower& relay) const {
-    std::vector<Held> held;
-    const auto add = [&](const auto& rows, Instant started) {
-      for (const PodRow& row : rows) {
-        if (row.asker == relay.link()) held.push_back({row.answer.request(), started});
-      }
-    };
-    for (const Gpu& gpu : rack_.gpus()) {
-      for (const Gpu::Run& run : std::views::values(gpu.runs())) {
-        if (!run.is_copy) add(run.rows, run.started);
-      }
-    }
-    add(queue_, kNever);
-    return held;
-  }
-
-  [[nodiscard]] int lent_to(const Borrower& relay) const {
-    return static_cast<int>(std::ranges::count(whole_->loans, relay.link(), &Slot::lent_to));
-  }
-
-  [[nodiscard]] double credit_of(const Borrower& relay) const {
+  [[nodiscard]] const Tab& tab_of(const Borrower& relay) const {
+    static const Tab kNone;
     const auto tab = tabs_.find(relay.link());
-    return tab == tabs_.end() ? 0 : tab->second.claim.credit;
+    return tab == tabs_.end() ? kNone : tab->second;
   }
 
   void describe(Instant now, const Borrower& to, wire::Offer& offer) const override {
     rack_.describe(offer);
     offer.set_slots(slots_configured());
-    const std::vector<Held> held = rows_of(to);
-    for (const Held& row : held) offer.add_running(row.request);
-    if (whole_) return describe_loan(now, to, held, offer);
+    const Tab& tab = tab_of(to);
+    for (const std::uint64_t request : std::views::keys(tab.held)) offer.add_running(request);
+    if (whole_) return whole_->describe(now, to, tab, idle_, rack_.usual_call(), offer);
     // A relay that has never asked for credit may be too old to know of it.
     if (!to.need.has_ask()) offer.set_serving(false);
-    offer.mutable_credit()->set_slots(offer.serving() ? static_cast<float>(credit_of(to)) : 0);
+    offer.mutable_credit()->set_slots(offer.serving() ? static_cast<float>(tab.claim.credit) : 0);
     offer.mutable_credit()->set_load(static_cast<float>(governor_.load()));
-  }
-
-  void describe_loan(Instant now, const Borrower& to, std::span<const Held> held,
-                     wire::Offer& offer) const {
-    if (!offer.serving()) return;
-    const int lent = lent_to(to);
-    offer.set_lent(lent);
-    offer.set_free(std::clamp(lent - static_cast<int>(held.size()), 0, idle_));
-    const Duration call = rack_.usual_call();
-    auto& frees = *offer.mutable_frees_in_us();
-    for (const Held& row : held) {
-      if (row.started == kNever && !frees.empty()) {
-        *std::ranges::min_element(frees) += wire::to_wire(call);
-      } else if (row.started != kNever && now < row.started + call) {
-        frees.Add(wire::to_wire(row.started + call - now));
-      }
-    }
   }
 
   void describe(View& view) const override {
     rack_.describe(view);
-    view.queued = static_cast<int>(queue_.size());
+    view.queued = static_cast<int>(queue_.rows().size());
     view.mean_wait = governor_.wait();
     view.fill = governor_.fill();
     for (const Tab& tab : std::views::values(tabs_)) view.credit += tab.claim.credit;
   }
 
   [[nodiscard]] bool lends_to(const Borrower& relay) const override {
-    if (whole_) return lent_to(relay) > 0;
-    return credit_of(relay) > 0 || relay.asked > relay.offered - kInUseFor;
+    if (whole_) return whole_->lent_to(relay) > 0;
+    return tab_of(relay).claim.credit > 0 || relay.asked > relay.offered - kInUseFor;
   }
 
   [[nodiscard]] int slots_configured() const override { return std::max(1, slots()); }
 
   [[nodiscard]] bool is_idle() const override {
-    return queue_.empty() &&
+    return queue_.rows().empty() &&
            std::ranges::all_of(rack_.gpus(), [](const Gpu& gpu) { return gpu.runs().empty(); });
   }
 
   Rack rack_;
-  std::list<PodRow> queue_;  // In order of due time.
+  Queue queue_;
   std::map<LinkId, Tab> tabs_;
   Governor governor_;
   std::optional<WholeSlots> whole_;
