@@ -184,6 +184,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [A smooth ride on a pool that is a little short](ride.md) | current |
 | [Counting turns, in place of a price](counting.md) | current |
 | [Fuller pools, and fewer restarts](fuller-pools.md) | current |
+| [Keeping customers to their plans](customers-plans.md) | current |
 | [Keeping far slots full](far-slots.md) | current |
 | [Lending slots](lending.md) | current, but spreading robots by hash is replaced by [cells.md](cells.md) |
 | [Pods: forming batches at the GPUs](pods.md) | current |

@@ -103,6 +103,8 @@ void add_keys(CLI::App& app) {
   command->add_option("--out", arguments->out, "Where to make the folder SITE");
   command->add_option("--config", arguments->config,
                       "A robot's config with no `key` or `relays`, to copy");
+  command->add_option("--weight", arguments->weight,
+                      "The share of its robots that may drive at once in a full pool. Default: 1");
 
   command = add("revoke", "Refuse the keys issued so far to these nodes, or to a customer's SITE/",
                 " picker-7", on_keyrings(keys::revoke));

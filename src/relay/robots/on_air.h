@@ -1,4 +1,4 @@
-// A robot's place on the radio, and on its site's line. Only scheduler/airtime changes it.
+// A robot's place on the radio, and on its site's line. Only scheduler/ changes it.
 #pragma once
 
 #include <algorithm>
@@ -8,7 +8,7 @@
 
 namespace leash::relay {
 
-class LineGauge;
+struct CustomerSite;
 struct RadioCell;
 class Resource;
 
@@ -19,9 +19,9 @@ struct OnAir {
     double from_s = 0;
   };
 
-  std::shared_ptr<RadioCell> cell;   // Never null while it is attached.
-  std::shared_ptr<LineGauge> gauge;  // Its site's, if it is a customer's.
-  double frame_s = 0;                // The air that a frame and its answers take.
+  std::shared_ptr<RadioCell> cell;     // Never null while it is attached.
+  std::shared_ptr<CustomerSite> site;  // Null unless it is a customer's.
+  double frame_s = 0;                  // The air that a frame and its answers take.
   double heartbeat_s = 0;
   Resource* line = nullptr;        // Likewise never null.
   double line_mbit = 0;            // That a frame puts on the line, in the mean.
@@ -29,9 +29,11 @@ struct OnAir {
   double duty = 1;                 // The share of the time for which both let it drive.
   double calls_each_s = INFINITY;  // That its parts of them carry.
   bool line_is_full = false;
-  int line_rows = 1;      // The frames of one call that it then takes without a long queue.
-  bool rationed = false;  // Some robot of its cell has less air than slots.
-  bool on_line = false;   // Its cell is its customer's line.
+  int line_rows = 1;       // The frames of one call that it then takes without a long queue.
+  bool rationed = false;   // Some robot of its cell has less air than slots.
+  bool on_line = false;    // Its cell is its customer's line.
+  bool over_plan = false;  // Its site wants more slots than it may have.
+  double heft = 1;         // Times its weight, against the robots of other sites.
   // The least time from a message's stamp until its arrival, with the clocks' difference.
   double least_trip_s = INFINITY;
   double least_at_s = 0;
@@ -42,7 +44,7 @@ struct OnAir {
     calls_each_s = INFINITY;
   }
   // The share of its turn's slots that it can use. With fewer frames, smaller batches pay.
-  [[nodiscard]] double claimed() const { return std::min(1.0, 2 * duty); }
+  [[nodiscard]] double claimed() const { return over_plan ? duty : std::min(1.0, 2 * duty); }
 };
 
 }  // namespace leash::relay

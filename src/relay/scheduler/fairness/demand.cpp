@@ -128,8 +128,8 @@ std::map<std::string, double> replica_slots_wanted(Instant now, const Fleet& fle
 double Demand::Claim::wanted() const { return slots / kHeadroom; }
 
 void Demand::Claim::add(const RobotLink& robot, double need, double rate) {
-  const double own =
-      std::max(robot.servable() ? robot.useful_weight() : 0, kLeastUseful * robot.weight());
+  const double own = std::max(robot.servable() ? robot.useful_weight() : 0,
+                              kLeastUseful * robot.air.heft * robot.weight());
   const double use = robot.servable() ? kHeadroom * robot.prospect.need * robot.air.claimed() : 1;
   weight += own;
   pull += own * rate > use ? use / rate : own;

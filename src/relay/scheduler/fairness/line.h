@@ -36,9 +36,11 @@ class Line {
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
 
  private:
-  // Those who wait for the same thing: Prospect::peers, and the radio cell if that is full.
-  using Rivals = std::pair<std::uint64_t, const RadioCell*>;
+  // Those who wait for the same thing: Prospect::peers, and the radio cell if that is full, or
+  // the site if it is over its plan.
+  using Rivals = std::pair<std::uint64_t, const void*>;
   static Rivals rivals_of(const RobotLink& robot) {
+    if (robot.air.over_plan) return {robot.prospect.peers, robot.air.site.get()};
     return {robot.prospect.peers, robot.air.rationed ? robot.air.cell.get() : nullptr};
   }
 

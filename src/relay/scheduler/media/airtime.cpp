@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "relay/scheduler/frames.h"
+#include "relay/scheduler/media/ration.h"
 #include "wire/transport/parity.h"
 
 namespace leash::relay {
@@ -100,7 +101,7 @@ double radio_bit_s(const RobotLink& robot) {
 void forecast_frame(RobotLink& robot) {
   OnAir& air = robot.air;
   const double bits = 8 * bytes_with_parity(robot);
-  if (const double bit_s = air.on_line ? air.gauge->bit_s() : 0; bit_s > 0) {
+  if (const double bit_s = air.on_line ? air.site->line.bit_s() : 0; bit_s > 0) {
     air.frame_s = kLineOverhead * bits / bit_s;
     air.heartbeat_s = kHeartbeatBits / bit_s;
   } else {
@@ -144,10 +145,6 @@ bool take_trial(double now_s, RadioCell& cell, double frame_s) {
   return true;
 }
 
-double sparest_calls(const RobotLink& robot) {
-  return 1 / robot.prospect.options.front().sparest().period_s;
-}
-
 double weight_on_air(const RobotLink& robot) {
   if (robot.air.on_line) return robot.weight();
   const double slower = std::clamp(kUsualBitsEachS / radio_bit_s(robot), 1.0, kMostSlower);
@@ -166,40 +163,6 @@ void book_calls(const RobotLink& robot, double calls_each_s) {
   for (const auto& [resource, cost] : crossings_of(robot)) resource->book(cost * calls_each_s);
 }
 
-struct Want {
-  RobotLink* robot = nullptr;
-  double cost = 0;  // Of a frame.
-  double calls_each_s = 0;
-  double weight = robot->weight();
-
-  [[nodiscard]] double load() const { return cost * calls_each_s; }
-  [[nodiscard]] double level() const { return load() / weight; }
-};
-
-// Divides the room by weight. What a robot does not want of its part goes to the others. Returns
-// what they want in all.
-double ration(std::span<Want> wants, double room) {
-  double wanted = 0;
-  double weight = 0;
-  for (const Want& want : wants) {
-    wanted += want.load();
-    weight += want.weight;
-  }
-  if (wanted <= room) return wanted;
-  std::ranges::stable_sort(wants, {}, &Want::level);
-  for (const Want& want : wants.first(wants.size() - 1)) {
-    if (want.level() > room / weight) break;
-    room -= want.load();
-    weight -= want.weight;
-  }
-  for (const Want& want : wants) {
-    OnAir& air = want.robot->air;
-    air.calls_each_s = std::min(air.calls_each_s, room * want.weight / weight / want.cost);
-    air.duty = std::min(1.0, air.calls_each_s / sparest_calls(*want.robot));
-  }
-  return wanted;
-}
-
 }  // namespace
 
 void Lack::update(double wanted, double room) {
@@ -207,22 +170,24 @@ void Lack::update(double wanted, double room) {
   full.update(share.get());
 }
 
-std::array<Crossing, 2> crossings_of(const RobotLink& robot) {
+Crossings crossings_of(const RobotLink& robot) {
   const OnAir& air = robot.air;
-  return {
-      {{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s}, {air.line, air.line_mbit}}};
+  Crossings all{{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s},
+                {air.line, air.line_mbit}};
+  if (air.over_plan) all.push_back({&air.site->slots, robot.prospect.need / sparest_calls(robot)});
+  return all;
 }
 
 void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
   OnAir& air = robot.air;
   delay_of(now, air, robot.timing.time_of(robot.last().sent_us()));
-  if (air.gauge == nullptr && !robot.site.empty()) {
-    std::shared_ptr<LineGauge>& gauge = gauges_[robot.site];
-    if (gauge == nullptr) gauge = std::make_shared<LineGauge>();
-    air.gauge = gauge;
+  if (air.site == nullptr && !robot.site.empty()) {
+    std::shared_ptr<CustomerSite>& site = sites_[robot.site];
+    if (site == nullptr) site = std::make_shared<CustomerSite>();
+    air.site = site;
   }
   const wire::Radio& radio = robot.profile().radio();
-  const bool on_line = air.gauge != nullptr && air.gauge->bit_s() > 0;
+  const bool on_line = air.site != nullptr && air.site->line.bit_s() > 0;
   const bool moved = std::exchange(air.on_line, on_line) != on_line;
   const std::string& name = on_line ? robot.site : radio.cell();
   if (air.cell != nullptr && (!robot.attached() || air.cell->name != name || moved)) {
@@ -256,10 +221,10 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   const double delay_s = delay_of(now, air, robot.held.sent_s);
   const double took_s = to_seconds(robot.channel.last_took());
   const std::size_t bytes = robot.held.observation.size();
-  if (air.gauge != nullptr && !read_late && bytes >= kTellingPackets * wire::kMaxDatagramBytes) {
-    air.gauge->add({seconds_at(now) - took_s, seconds_at(now),
-                    kLineOverhead * 8 * static_cast<double>(bytes - wire::kMaxDatagramBytes),
-                    radio_bit_s(robot)});
+  if (air.site != nullptr && !read_late && bytes >= kTellingPackets * wire::kMaxDatagramBytes) {
+    air.site->line.add({seconds_at(now) - took_s, seconds_at(now),
+                        kLineOverhead * 8 * static_cast<double>(bytes - wire::kMaxDatagramBytes),
+                        radio_bit_s(robot)});
     if (air.on_line) forecast_frame(robot);
   }
   Resource& cell = air.cell->air;
@@ -294,7 +259,7 @@ void Airtime::on_answer(const RobotLink& robot, const Job& job) {
 
 void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
   std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
-  std::erase_if(gauges_, [](const auto& gauge) { return gauge.second.use_count() == 1; });
+  std::erase_if(sites_, [](const auto& site) { return site.second.use_count() == 1; });
   line_.correct(now);
   for (const auto& [name, cell] : cells_) {
     cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
@@ -395,7 +360,7 @@ void Airtime::describe(const RobotLink& robot, RobotView& view) const {
     view.full_cell = cell.name;
     view.air_lacking = cell.lack.share.get();
   }
-  if (!air.on_line || air.gauge->bit_s() == 0 || cell.robots_wanting == 0) return;
+  if (!air.on_line || air.site->line.bit_s() == 0 || cell.robots_wanting == 0) return;
   // A frame's time on the line and its robot's stride must both come out of this.
   const RobotTiming& timing = robot.timing;
   const double left_s = timing.expiry_s() - robot.profile().camera_us() / 1e6 - call_s_ -
@@ -406,7 +371,7 @@ void Airtime::describe(const RobotLink& robot, RobotView& view) const {
   };
   if (left_s <= 0 || (air.frame_s < fitting_s(cell.robots_wanting) && !view.full_cell)) return;
   const double fits = std::min(fitting_s(cell.robots) / air.frame_s, 1 - view.air_lacking);
-  view.thin_line = {.mbit_s = air.gauge->bit_s() / 1e6,
+  view.thin_line = {.mbit_s = air.site->line.bit_s() / 1e6,
                     .frame_bytes = robot.frame_bytes(),
                     .fitting_bytes = fits * robot.frame_bytes(),
                     .carries_none = 2 * air.frame_s > left_s};
@@ -418,6 +383,7 @@ std::optional<double> Airtime::line_mbit_s() const {
 
 void Airtime::reset() {
   line_.reset(pictures_mbit_s_);
+  for (const auto& [name, site] : sites_) site->slots.reset(0);
   for (const auto& [name, cell] : cells_) cell->air.reset(cell->heartbeats);
 }
 
@@ -445,7 +411,8 @@ void Airtime::book(const RobotLink& robot) { book_calls(robot, sparest_calls(rob
 void Airtime::allow_strides(std::span<RobotLink* const> robots) {
   std::vector<RobotLink*> rising;
   for (RobotLink* robot : robots) {
-    const bool limited = robot->air.cell->air.limits() || robot->air.line->limits();
+    const bool limited =
+        robot->air.cell->air.limits() || robot->air.line->limits() || robot->air.over_plan;
     robot->turn->air_yield = limited ? INFINITY : 0;
     if (limited) rising.push_back(robot);
   }

@@ -5,7 +5,7 @@
 // from the relay's own site to shared servers is booked in the same way.
 #pragma once
 
-#include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -19,8 +19,7 @@
 #include "relay/robots/fleet.h"
 #include "relay/scheduler/fairness/shares.h"
 #include "relay/scheduler/media/calendar.h"
-#include "relay/scheduler/media/line_gauge.h"
-#include "relay/scheduler/media/resource.h"
+#include "relay/scheduler/media/customer.h"
 
 namespace leash::relay {
 
@@ -37,8 +36,10 @@ struct Crossing {
   Resource* resource = nullptr;
   double cost = 0;
 };
-// Its radio cell, and then the line. A turn costs no air if the robot sends every frame anyway.
-std::array<Crossing, 2> crossings_of(const RobotLink& robot);
+using Crossings = boost::container::static_vector<Crossing, 3>;
+// Its radio cell, the line, and its site's slots while those are limited. A turn costs no air if
+// the robot sends every frame anyway.
+Crossings crossings_of(const RobotLink& robot);
 
 struct RadioCell {
   std::string name;
@@ -94,7 +95,7 @@ class Airtime {
  private:
   // By customer's site, whether it is that site's line, and name.
   std::map<std::tuple<std::string, bool, std::string>, std::shared_ptr<RadioCell>> cells_;
-  std::map<std::string, std::shared_ptr<LineGauge>> gauges_;
+  std::map<std::string, std::shared_ptr<CustomerSite>> sites_;
   Resource line_;  // In Mbit/s.
   Lack line_lack_;
   double pictures_mbit_s_ = 0;

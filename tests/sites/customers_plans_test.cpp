@@ -1,0 +1,94 @@
+// One customer's demand grows, beside others' that does not.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+constexpr int kOthers = 6;
+
+// Six shops of six robots, and the customer "big", on a pod in each of two zones. `robots` are the
+// keys of big's groups.
+std::string estate_with(const std::vector<std::string>& robots, int gpus_a_zone = 3,
+                        std::string_view faults = "") {
+  std::string text = fmt::format(R"(
+    warmup_s = 10
+    duration_s = 12
+    faults = [{}]
+    [[paths]]
+    between = ["za", "zb"]
+    round_trip_ms = 6
+  )",
+                                 faults);
+  for (const std::string_view zone : {"za", "zb"}) {
+    text += fmt::format(R"(
+      [[places]]
+      name = "{0}"
+      [[servers]]
+      name = "{0}-gpus"
+      place = "{0}"
+      count = {1}
+      pod = {1}
+      median_ms = 42
+      batch_curve = [42, 56, 66, 79, 87]
+      sigma = 0.03
+    )",
+                        zone, gpus_a_zone);
+  }
+  const auto add_site = [&](const std::string& name, int home, const auto& groups) {
+    text += fmt::format("[[places]]\nname = '{}'\nrelays = 0\n", name);
+    for (const int zone : {0, 1}) {
+      text += fmt::format("[[paths]]\nbetween = ['{}', 'z{}']\nround_trip_ms = {}\n", name,
+                          "ab"[zone], zone == home ? 10 : 25);
+    }
+    for (std::size_t group = 0; group < groups.size(); ++group) {
+      text += fmt::format(
+          "[[robots]]\nname = '{0}-{1}'\nplace = '{0}'\ntrip_m = [99]\nframe_kb = 2\n{2}\n", name,
+          group, groups[group]);
+    }
+  };
+  for (int shop = 0; shop < kOthers; ++shop)
+    add_site(fmt::format("c{}", shop), shop % 2, std::vector<std::string>{"count = 6"});
+  add_site("big", 0, robots);
+  return text;
+}
+
+double others_metres(const Simulated& run) {
+  return run.report.metres - run.report.places.at("big").metres;
+}
+
+void expect_only_its_plan(const Simulated& grown) {
+  const Simulated usual(estate_with({"count = 20"}));
+  EXPECT_GT(others_metres(usual), 0.9 * kOthers * 6 * 12);
+  EXPECT_GT(others_metres(grown), 0.98 * others_metres(usual));
+  EXPECT_GT(grown.report.places.at("big").metres, 0.6 * usual.report.places.at("big").metres);
+}
+
+TEST(CustomersPlans, FourTimesTheRobotsCostOthersLittleWhateverTheirWeights) {
+  expect_only_its_plan(
+      Simulated(estate_with({"count = 76\nweight = 0.21", "count = 4\nweight = 1000"})));
+}
+
+TEST(CustomersPlans, RobotsAtTwoHubsHaveOnePlanBetweenThem) {
+  const Simulated grown(
+      estate_with({"count = 40\nweight = 0.25", "count = 40\nweight = 0.25"}, 3,
+                  "{kind = 'cut', target = 'za-relays', from = 'big-1', at_s = 0}"));
+  expect_only_its_plan(grown);
+}
+
+TEST(CustomersPlans, RobotsThatNeedFourTimesTheCallsCostOthersLittle) {
+  const Simulated usual(estate_with({"count = 20"}));
+  const Simulated grown(estate_with({"count = 20\ncamera_ms = 280"}));
+  EXPECT_GT(others_metres(grown), 0.98 * others_metres(usual));
+  EXPECT_GT(grown.report.places.at("big").metres, 10);
+}
+
+TEST(CustomersPlans, ACustomerBeyondItsPlanLosesNothingWhileThePoolHasRoom) {
+  const Simulated run(estate_with({"count = 40\nweight = 0.1"}, 6));
+  EXPECT_GT(run.report.places.at("big").metres, 0.95 * 40 * 12);
+}
+
+}  // namespace
+}  // namespace leash::sim
