@@ -122,6 +122,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [A log folder must outlast a power cut, unless the hardware is pretend](pretend-hardware.md) | current |
 | [A log's verdict comes from its bytes](log-verdicts.md) | current |
 | [Log the commands before they are given](write-ahead-schedule.md) | current |
+| [One archive for 20,000 robots](archive-intake.md) | current |
 | [Recording incidents](incidents.md) | current |
 | [The archive](archive.md) | current |
 | [The archive takes the open segment too](archive-open-segment.md) | current |
