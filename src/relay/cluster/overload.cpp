@@ -22,6 +22,8 @@ constexpr double kPressureGain = 2.0 / 3;
 constexpr double kTurnsKept = 0.9;
 // Slowly, since nodes hear of a shorter throttle only when the longer one is over.
 constexpr double kPressureFall = 1.0 / 12;
+constexpr double kSplitsBeyond = 0.5;
+constexpr double kSplitsBatchesBeyond = 1.25;
 constexpr double kMostPressure = 10;
 constexpr Duration kRelapseRemembered = 1min;
 constexpr Duration kRelapsesWithin = 2s;
@@ -64,7 +66,11 @@ void Overload::on_load(Instant now, double busy_share, bool held) {
     pressure_ = std::max(1.0, 1 / (usable() + more));
   }
   throttles_all_ &= busy();
-  strained_ = step > 0 && pressure_ > 0.5;
+  uncomfortable_ = step > 0;
+}
+
+bool Overload::strained(bool fills_batches) const {
+  return uncomfortable_ && pressure_ > (fills_batches ? kSplitsBatchesBeyond : kSplitsBeyond);
 }
 
 Duration Overload::throttle() const {

@@ -23,8 +23,10 @@ class Overload {
   [[nodiscard]] Duration throttle_for(LinkId link, bool in_turn = false) const;
   // The period that the relay can afford for routine work of its own.
   [[nodiscard]] Duration stretch(Duration usual) const;
-  // A light throttle has not been enough, so the site should use more of its relays.
-  [[nodiscard]] bool strained() const { return strained_; }
+  // A light throttle has not been enough, so the site should use more of its relays. A relay that
+  // `fills_batches` for a smooth ride would lose more by that than by shedding a fifth of its
+  // turns.
+  [[nodiscard]] bool strained(bool fills_batches) const;
   // The share of its turns that the relay can keep up with.
   [[nodiscard]] double usable() const { return 1 / std::max(1.0, pressure_); }
   [[nodiscard]] bool busy() const { return pressure_ > 0; }
@@ -39,7 +41,7 @@ class Overload {
 
  private:
   double pressure_ = 0;
-  bool strained_ = false;
+  bool uncomfortable_ = false;
   bool throttles_all_ = false;  // It has been overloaded since its pressure was last zero.
   Instant overloaded_ = Instant::min();
   // It last tried with no pressure then, after so much.
