@@ -29,6 +29,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [Finding a robot that takes GPUs down](strikes.md) | current |
 | [One breaker, one budget, one account](one-breaker.md) | current |
 | [Whose fault a failed call is, and when that is forgotten](blame.md) | replaced by [one-breaker.md](one-breaker.md) |
 

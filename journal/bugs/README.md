@@ -882,7 +882,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | --- | --- |
 | [Drawn fleets that recovered too slowly](drawn-fleets-recover-slowly.md) | open |
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
-| [One robot whose frames hang the model takes every slot](one-hanging-robot-takes-every-slot.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
 | [Robots whose limits the model exceeds cost a small pool a tenth of its metres](unsuited-robots-cost-a-small-pool.md) | open |
 | [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
@@ -894,6 +893,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One faster server, added to a short pool, made the fleet drive less far](faster-server-slows-fleet.md) | fixed |
 | [One pinned robot took a small pool from every other steering relay](one-pin-starves-other-cell.md) | fixed |
 | [One robot at a partitioned relay kept the only slot](one-robot-keeps-last-slot.md) | fixed |
+| [One robot whose frames hang the model takes every slot](one-hanging-robot-takes-every-slot.md) | fixed |
 | [Robots that could not soon make a metre kept a short pool](slow-limit-holds-the-pool.md) | fixed |
 | [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | fixed |
 | [With plans shorter than the expiry, a robot stopped after every plan](plan-shorter-than-expiry.md) | fixed |

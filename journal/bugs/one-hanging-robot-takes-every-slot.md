@@ -1,6 +1,6 @@
 # One robot whose frames hang the model takes every slot
 
-Area: pacing. Status: open.
+Area: pacing. Status: fixed.
 
 **Found by** a model testing pools.
 
@@ -8,7 +8,7 @@ Area: pacing. Status: open.
 
 **Cause.** A call counts as hung only 100 ms past its budget, and the robot's breaker needs four. Until then the robot sends a call each 0.2 s.
 
-**Fix.** None. [One attempt](../paths/first-overdue-call-ends-turn.patch), for a2b1f16b, ended the turn of a robot that alone had overdue calls.
+**Fix.** A robot whose call runs long gets [one call at a time](../strikes.md), and is barred if that hangs too. [An earlier attempt](../paths/first-overdue-call-ends-turn.patch), for a2b1f16b, ended the turn of a robot that alone had overdue calls.
 
 | its turn ends at | six slots | four slots |
 | --- | --- | --- |
@@ -17,4 +17,4 @@ Area: pacing. Status: open.
 
 Four calls have left before the first is overdue. So that only moves the edge, and it would cut a sound robot's turn at a slow tail.
 
-**Test.** `tests/known-bugs/relay/one-hanging-robot-takes-every-slot.py`, which is expected to fail.
+**Test.** `Strikes/BadTask.StrikesTwoGpusAndIsNamedWhileTheOthersDriveOn/WideModels`.

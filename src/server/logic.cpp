@@ -50,6 +50,8 @@ void Logic::on_datagram(Instant now, LinkId link, std::string_view datagram) {
       if (!from->on_request(now, message.request().id())) return;
       return on_request(now, *from, *message.mutable_request());
     case wire::Envelope::kCancel:
+      if (message.cancel().wrong_plan())
+        return on_wrong_plan(now, link, message.cancel().request());
       return on_cancel(now, link, message.cancel().request());
     case wire::Envelope::kOrderNews:
       return borrowers_.on_order_news(now, *from, message.order_news());
@@ -117,6 +119,7 @@ void Logic::hand_back(Instant now, Borrower& to, wire::Answer& answer,
 
 wire::Answer Logic::settle(Instant now, Row& row, RowOutput output) {
   wire::Answer answer = std::move(row.answer);
+  answer.set_model_lost(!output && output.error().lost);
   if (now >= row.wanted_until) {
     answer.set_outcome(wire::Answer::CANCELLED);
     ++view_.cancelled;

@@ -33,6 +33,7 @@ class Logic : protected Terms {
   // It is no double.
   virtual void on_request(Instant now, Borrower& from, wire::Request& request) = 0;
   virtual void on_cancel(Instant now, LinkId link, std::uint64_t request) = 0;
+  virtual void on_wrong_plan(Instant /*now*/, LinkId /*link*/, std::uint64_t /*request*/) {}
   [[nodiscard]] virtual bool is_idle() const = 0;
   // Adds what is known of the model.
   virtual void describe(View& view) const = 0;

@@ -97,6 +97,16 @@ TEST(Pods, ABadGpuCostsOnlyItsShare) {
   }
 }
 
+TEST(Pods, AGpuWhosePlansBreakTheLimitsIsSetAsideUntilItMends) {
+  const std::string wrong = "[[faults]]\nkind = 'wrong_plans'\ntarget = 'pool:4'\nat_s = 0\n";
+  const Simulated run = Region{.gpus = 5, .pod = 5, .more = wrong}.run();
+  EXPECT_GT(run.report.fresh_share, 0.98);
+  EXPECT_LT(run.report.jolts_per_m, 0.1);
+  // These robots need every GPU.
+  const std::string spell = fault("wrong_plans", "pool:3", "for_s = 0.5");
+  EXPECT_GT((Region{.robots = 7, .more = spell}.run().report.fresh_share), 0.9);
+}
+
 TEST(Pods, AStandbyTakesOverItsSitesCredit) {
   const Simulated run = Region{.more = fault("kill", "site-0-relays:0")}.run();
   EXPECT_GE(run.report.relay_moves, 6);

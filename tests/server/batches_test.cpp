@@ -456,7 +456,8 @@ void let_cruise(Yard& yard) {
   for (std::size_t robot = 0; robot < yard.instructions.size(); ++robot)
     yard.instructions[robot] = std::to_string(robot);
   yard.policy = [](const wire::Observation& frame) {
-    const double off = std::atof(frame.instruction().c_str()) - frame.state(0);
+    const float off =
+        std::stof(frame.instruction().substr(frame.instruction().rfind(' ') + 1)) - frame.state(0);
     return rig::steady_output(0.5, off / 10 + frame.state(2) * std::sin(frame.state(1)));
   };
 }

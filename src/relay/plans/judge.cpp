@@ -85,6 +85,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
     if (outcome == Outcome::kInTime) spread_news(now, server, robot);
     pool_.health.judge(now, server, job, outcome, answerable);
   }
+  if (outcome == Outcome::kInvalid && answerable) server.report_wrong_plan(job.request);
   if (!job.lost && !job.probe) standing.hung = job.overdue;
   if (job.overdue) standing.account.on_hang_ended(now);
   if (outcome == Outcome::kRecalled || job.overdue) return;

@@ -9,6 +9,7 @@
 
 #include "relay/doubling.h"
 #include "relay/robots/account.h"
+#include "relay/robots/strikes.h"
 #include "relay/robots/versions.h"
 #include "wire/transport/channel.h"
 
@@ -25,6 +26,7 @@ struct Standing {
   // Its order or its pin has changed.
   void forgive() {
     versions.forgive();
+    strikes.on_new_task();
     charges.clear();
     late_calls = 0;
     lost = hung = answered = false;
@@ -57,6 +59,7 @@ struct Standing {
   std::string version;                                 // Of the last call that it depended on.
   boost::container::static_vector<Charge, 4> charges;  // The latest, since its last good answer.
   Account account;
+  Strikes strikes;
   bool lost = false;    // Each version that it could use is out, so it gets only trials.
   bool proven = false;  // Some plan has suited it, so one that does not may be the server's fault.
   bool hung = false;    // Its last call kept a slot long past its budget.

@@ -65,7 +65,7 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
   for (Tier& tier : pool.tiers()) {
     if ((robot.prospect.shunned & tier.bit()) == 0 || tier.idle() == 0) continue;
     if (from_seconds(tier.answer_s(1)) > robot.deadline(now, robot.held.window) - now) continue;
-    if (!may_try(now, robot, tier, pool)) continue;
+    if (!may_try(now, robot, tier, pool) || robot.standing.strikes.is_suspect()) continue;
     robot.standing.versions[tier.version].tried = now;
     return tier.idle_server(now);
   }
@@ -129,8 +129,9 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
         robot.prefers(due.model_version()) ||
         (needs_fallback && due.model_version() == robot.profile().fallback_version());
     // No turn counts on a server that has no tier, or gains much from a pool that is too slow.
-    return suits && (due.tier == nullptr || pool.health.slow_spell() ||
-                     pool.retries.allows(now, *due.tier, due.called()));
+    return suits && robot.standing.strikes.may_call(now, due, pool) &&
+           (due.tier == nullptr || pool.health.slow_spell() ||
+            pool.retries.allows(now, *due.tier, due.called()));
   };
   for (int copies = 0; copies < kMostCopies; ++copies) {
     ServerLink* server = pool.probes.take(now, may_probe);

@@ -67,6 +67,14 @@ void Gpu::recall(Instant now, LinkId asker, std::uint64_t request) {
   }
 }
 
+bool Gpu::on_wrong_plan(LinkId asker, std::uint64_t request) {
+  const auto plan = std::ranges::find(planned_, std::pair(asker, request));
+  if (plan == planned_.end()) return false;
+  planned_.erase(plan);
+  wrong_share_ += 1.0 / kPlansInShare;
+  return true;
+}
+
 void Gpu::on_timer(Instant now) {
   woken_ = now;
   model_.on_timer(now);
@@ -90,7 +98,7 @@ GpuView::State Gpu::state(Instant now, Duration usual_call) const {
   if (std::ranges::count_if(std::views::values(runs_), hangs) >= model_.capacity().slots) {
     return GpuView::State::kHung;
   }
-  if (failures_ >= kFailuresInARow) return GpuView::State::kFailing;
+  if (failures_ >= kFailuresInARow || is_aside(now)) return GpuView::State::kFailing;
   return usual_call > 0s && model_.call_times().front() > usual_call * kSlowPercent / 100
              ? GpuView::State::kSlow
              : GpuView::State::kServing;
@@ -100,6 +108,14 @@ int Gpu::free_slots(Instant now) const {
   if (!ready_) return 0;
   if (now >= model_.wants_next_at()) return 1;
   return std::max(0, model_.capacity().slots - static_cast<int>(runs_.size()));
+}
+
+bool Gpu::may_take(const PodRow& row) const {
+  const auto is_suspects = [](const Run& run) {
+    return !run.rows.empty() && run.rows.front().vouched_since;
+  };
+  return !row.vouched_since || (answered_ >= *row.vouched_since &&
+                                std::ranges::none_of(std::views::values(runs_), is_suspects));
 }
 
 bool Gpu::is_rested(Instant now) const {
@@ -122,6 +138,7 @@ GpuView Gpu::view() const {
 void Gpu::on_model_ready(Instant now, const std::string& /*named*/) {
   ready_ = true;
   failures_ = 0;
+  aside_until_ = now;
   owner_.on_changed(now);
 }
 
@@ -151,11 +168,17 @@ void Gpu::judge(Run& run, const ModelOutputs& outputs) {
   run.gpu_is_sound = good > 0 || failures_ == 0;
   if (good > 0) {
     failures_ = 0;
+    if (run.cancel_at != kNever) answered_ = std::max(answered_, run.started);
   } else if (run.cancel_at != kNever && !run.rows.front().doubted &&
              !std::ranges::all_of(outputs, is_busy)) {
     failures_ = std::min(failures_ + 1, kFailuresInARow);
   }
   if (run.is_copy) return;
+  if (wrong_share_ < 1.0 / kPlansInShare) aside_for_.clear();
+  for (const PodRow& row : run.rows) {
+    planned_.push_back({row.asker, row.answer.request()});
+    wrong_share_ *= 1 - 1.0 / kPlansInShare;
+  }
   ++view_.calls;
   view_.answered += good;
   view_.failed += std::ssize(outputs) - good;

@@ -1,10 +1,13 @@
 // One GPU of a pod: its model, with its own proof and curve, and the calls that it runs.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/backoff.h"
 #include "server/measured_model.h"
 #include "server/pod/batcher.h"
 #include "server/row.h"
@@ -16,6 +19,8 @@ struct PodRow : Row {
   LinkId asker{};
   Seat seat;
   bool doubted = false;  // Its robot's frames are known to fail, or to be slow.
+  // Of a suspect's frame: the GPU must have answered a call that began since then. See wire::Request.
+  std::optional<Instant> vouched_since;
 };
 
 class Gpu final : private ModelListener {
@@ -51,12 +56,21 @@ class Gpu final : private ModelListener {
   void start_trial(Instant now);
   // The call is cancelled once none of its rows is wanted.
   void recall(Instant now, LinkId asker, std::uint64_t request);
+  // A relay says that this plan broke limits that other plans keep. False if another GPU made it.
+  bool on_wrong_plan(LinkId asker, std::uint64_t request);
+  // Only relays can see it mend, so it gets rows again after a while.
+  void set_aside(Instant now) { aside_until_ = now + aside_for_.lengthen(); }
   void on_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
 
   // Beside a pod whose usual call takes so long. Zero: unknown.
   [[nodiscard]] GpuView::State state(Instant now, Duration usual_call) const;
   [[nodiscard]] int free_slots(Instant now) const;
+  // If it fails with a suspect's frame, no other frame and no earlier fault must explain that.
+  [[nodiscard]] bool may_take(const PodRow& row) const;
+  // The share of its latest plans that relays have found wrong.
+  [[nodiscard]] double wrong_share() const { return wrong_share_; }
+  [[nodiscard]] bool is_aside(Instant now) const { return now < aside_until_; }
   // It is idle, and its last copy is long enough ago.
   [[nodiscard]] bool is_rested(Instant now) const;
   [[nodiscard]] const std::map<CallId, Run>& runs() const { return runs_; }
@@ -67,6 +81,8 @@ class Gpu final : private ModelListener {
   Duration gathered{};
 
  private:
+  static constexpr int kPlansInShare = 16;
+
   void on_model_ready(Instant now, const std::string& named) override;
   void on_model_lost(Instant now) override;
   void on_model_done(Instant now, CallId id, ModelOutputs outputs) override;
@@ -80,6 +96,11 @@ class Gpu final : private ModelListener {
   bool is_phased_ = false;
   bool ready_ = false;
   int failures_ = 0;  // Of calls, in a row.
+  Instant answered_ = Instant::min();  // When the latest call began that ended well.
+  boost::circular_buffer<std::pair<LinkId, std::uint64_t>> planned_{4 * kMaxBatch};  // Requests.
+  double wrong_share_ = 0;
+  Instant aside_until_ = Instant::min();
+  Backoff aside_for_{1s, 16s};
   Instant copied_ = Instant::min();
   Instant woken_ = Instant::min();
   GpuView view_;

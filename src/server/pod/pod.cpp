@@ -24,6 +24,11 @@ constexpr Duration kInUseFor = 1s;  // After a request.
 // Any relay may send any number.
 double believable(float number) { return number > 0 ? std::clamp<double>(number, 1e-6, 1e6) : 0; }
 
+std::optional<Instant> vouched_since(Instant now, const wire::Request& request) {
+  if (!request.has_suspect_us()) return std::nullopt;
+  return request.suspect_us() == 0 ? Instant::min() : now - Duration(request.suspect_us());
+}
+
 class Pod final : public Logic, private Gpu::Owner {
  public:
   Pod(Instant now, const Options& options, wire::Network& network, std::span<Model* const> models,
@@ -114,7 +119,8 @@ class Pod final : public Logic, private Gpu::Owner {
     count_waits(now);
     Tab& tab = tabs_[from.link()];
     const bool doubted = request.slow_frame() || tab.suspects.is_guilty(now, request.robot());
-    const bool alone = doubted || tab.suspects.goes_alone(now, request.robot());
+    const bool alone =
+        doubted || request.has_suspect_us() || tab.suspects.goes_alone(now, request.robot());
     const auto planned = static_cast<int>(
         std::clamp<std::size_t>(alone ? 1 : request.planned_rows(), 1, rack_.usual().size()));
     const bool overdrawn = is_overdrawn(from, request);
@@ -132,9 +138,10 @@ class Pod final : public Logic, private Gpu::Owner {
     const Seat seat = seat_for(now, useless - Duration(request.sooner_us()), useless, planned,
                                alone, rack_.usual(), rack_.slots());
     tab.held[request.id()] = kNever;
-    const PodRow& queued = queue_.add({std::move(*row), from.link(), seat, doubted});
+    const PodRow& queued =
+        queue_.add({std::move(*row), from.link(), seat, doubted, vouched_since(now, request)});
     for (Gpu& gpu : rack_.gpus()) {
-      if (!rack_.takes_rows(gpu) && !doubted && gpu.is_rested(now))
+      if (!rack_.takes_rows(gpu) && !doubted && !queued.vouched_since && gpu.is_rested(now))
         gpu.start(now, {queued}, /*is_copy=*/true);
     }
     rack_.gpus().front().model().prepare(queued.observation);
@@ -166,6 +173,11 @@ class Pod final : public Logic, private Gpu::Owner {
     });
     for (Gpu& gpu : rack_.gpus()) gpu.recall(now, link, request);
     serve(now);
+  }
+
+  void on_wrong_plan(Instant now, LinkId link, std::uint64_t request) override {
+    rack_.on_wrong_plan(now, link, request);
+    on_changed(now);
   }
 
   void hand_back_if(Instant now, wire::Answer::Outcome outcome, const auto& goes_back) {

@@ -35,7 +35,7 @@ class Queue {
     seats_.clear();
     for (auto row = rows_.begin(); row != rows_.end() && seats_.size() < own.size(); ++row) {
       if (!row->version.empty() && row->version != gpu.version) continue;
-      if (row->seat.alone && !seats_.empty()) continue;
+      if ((row->seat.alone && !seats_.empty()) || !gpu.may_take(*row)) continue;
       places_.push_back(row);
       seats_.push_back(row->seat);
     }

@@ -85,6 +85,21 @@ void Rack::choose_version() {
   }
 }
 
+// A relay that lies needs a large share of the pod's rows for this, and costs it one GPU at most.
+void Rack::on_wrong_plan(Instant now, LinkId asker, std::uint64_t request) {
+  constexpr double kMostWrongShare = 0.35;
+  const auto author =
+      std::ranges::find_if(gpus_, [&](Gpu& gpu) { return gpu.on_wrong_plan(asker, request); });
+  if (author == gpus_.end() || author->wrong_share() < kMostWrongShare) return;
+  const auto is_better = [&](const Gpu& gpu) {
+    return takes_rows(gpu) && gpu.wrong_share() < author->wrong_share() / 4;
+  };
+  if (std::ranges::none_of(gpus_, [&](const Gpu& gpu) { return gpu.is_aside(now); }) &&
+      std::ranges::any_of(gpus_, is_better)) {
+    author->set_aside(now);
+  }
+}
+
 int Rack::free_slots(Instant now) const {
   int free = 0;
   for (const Gpu& gpu : gpus_) free += takes_rows(gpu) ? gpu.free_slots(now) : 0;

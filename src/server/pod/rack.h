@@ -21,6 +21,8 @@ class Rack {
   void survey(Instant now);
   // A relay has planned on a batch of so many.
   void on_planned(int rows) { planned_.add(rows, kRowsInMean); }
+  // As Gpu's. It may set that GPU aside, from the next survey.
+  void on_wrong_plan(Instant now, LinkId asker, std::uint64_t request);
 
   [[nodiscard]] std::deque<Gpu>& gpus() { return gpus_; }
   [[nodiscard]] const std::deque<Gpu>& gpus() const { return gpus_; }

@@ -1,0 +1,46 @@
+# Finding a robot that takes GPUs down
+
+Area: blame. Status: current.
+
+## The problem
+
+One robot's instruction made a model's process exit. With real processes, six models of six were dead within 1.8 s, and each died again on its return: 18 crashes in 40 s.
+The other robots drove 0.35 m/s of 1.50. A frame that hung the model took every slot in 1.2 s. Breakers and budgets count a call's time, and not the GPU that it costs.
+
+## The design
+
+The first failure cannot name a robot, since a batch holds several and GPUs die of other causes. So the second call must be a controlled experiment, or a third is needed.
+It runs alone, with no other suspect on that model, on a GPU that has answered another robot since the first failure. [The manual](../docs/blame.md#a-robot-that-takes-gpus-down) has the rules.
+
+Each party states what it knows. A server says that a call lost its model, and lists the calls that still run. A pod chooses the GPU. The relay counts, and the robot's ticket carries the count to its next relay.
+
+| with real processes, on a loaded host | before | after |
+| --- | --- | --- |
+| an instruction crashes six lone models: crashes in 40 s; the others' m/s, of 1.50 | 18; 0.35 | 2; 1.50 |
+| a robot's frames hang two models of three slots for 9 s: the others' share of their metres | under 0.6 | 1.0 |
+| its frames hang a pod of two GPUs for 2 s: the others' share of 20 s | 30 to 40% | 62% |
+
+The last pod has no third GPU, so it loses the two hangs whole. In virtual time, six layouts of lone servers and pods each lost exactly two GPUs, on 12 timings of crashes and hangs.
+
+## What each rule is for
+
+| without | what happened, or would |
+| --- | --- |
+| suspicion as soon as a call runs long | Retries leave every 0.1 to 0.3 s, and four were under way before the first was known to hang. |
+| the wait for a GPU that has answered since | A pause of all models looks like one robot's two hangs, and would bar robots for minutes. A wait of 200 ms was too short for three other robots in step. |
+| one call at a time for a new task, on a quick model | With GPUs to spare a robot's calls overlap. Two timings of 12 struck three GPUs. |
+| a longer wait for a large batch | Each call from the tail sent 16 robots alone. A short pool's frames in vain rose to 36%, where its test allows 32%. |
+| no wait for a site's only robot | Nobody can vouch for a GPU there, and the robot lost 12% of its fresh share for nothing. |
+| the count of outages | If one call in twenty loses its model, one in 400 would bar an innocent robot. This is reasoned, and not measured. |
+| no bar if only some frames hang | Such a robot lost the share that its account had always given it. |
+
+## Options that were not built
+
+- **Two failures in a row, anywhere.** Killing all models at once, or a release that crashes on any real frame, would bar the fleet.
+- **A server's own control, on a made-up frame.** It would serve a site of one robot too, but a relay could not tell a hung control from a hung frame.
+- **One suspect in each batch,** which costs no capacity. A second robot with the same task could then convict its neighbour.
+
+## A GPU that plans wrongly
+
+Only a relay knows a robot's limits, and only a pod knows which GPU made a plan. So the relay reports the request, and the pod sets aside a GPU with a third of its last plans reported, if another has few.
+With one such GPU of five, jolts fell to 0.03 a metre, from over 0.1. A relay that lies needs a third of a GPU's rows for this, and costs the pod one GPU.
