@@ -72,6 +72,15 @@ TEST(Zones, OneHubsDeathSendsNobodyToAnotherZone) {
   EXPECT_EQ(share_at(run, "zb") + share_at(run, "zc"), 0);
 }
 
+TEST(Zones, NorDoesOneSlowHub) {
+  const Simulated run(shops(6, {20, 30, 30}, R"(
+    warmup_s = 6
+    duration_s = 4
+    faults = [{kind = "link", target = "za-relays:0", delay_ms = 30, jitter_ms = 20, loss = 0.1, at_s = 6}])"));
+  EXPECT_GT(share_at(run, "za-relays:1"), 0.5);
+  EXPECT_EQ(share_at(run, "zb") + share_at(run, "zc"), 0);
+}
+
 TEST(Zones, RobotsLeaveAZoneWhoseHubsAreAllSlow) {
   const Simulated run(shops(2, {10, 25, 25}, R"(
     warmup_s = 10
@@ -99,9 +108,10 @@ TEST(Zones, SitesGoHomeOneByOne) {
 
 TEST(Zones, RobotsThatStartedWithoutTheirNearestZoneFindIt) {
   const Simulated run(shops(2, {10, 25, 25}, R"(
-    warmup_s = 26
+    warmup_s = 30
     duration_s = 2
-    faults = [{kind = "kill", target = "za-relays", at_s = 0, for_s = 4}])"));
+    faults = [{kind = "line_down", target = "za", at_s = 3, for_s = 5},
+              {kind = "kill", target = "trays0", at_s = 3, for_s = 1}, {kind = "kill", target = "trays1", at_s = 3, for_s = 1}])"));
   EXPECT_EQ(share_at(run, "za"), 1);
 }
 
@@ -115,6 +125,24 @@ TEST(Zones, OfZonesThatAreAsNearEachSiteTakesOne) {
   EXPECT_EQ(used.size(), 1);
   const Simulated many(shops(12, {20, 21, 22}, "warmup_s = 6\nduration_s = 1"));
   for (const std::string_view zone : {"za", "zb", "zc"}) EXPECT_LT(share_at(many, zone), 0.75);
+}
+
+// Two hubs steer this many robots, since one takes at most 600.
+TEST(Zones, OnlyAVeryLargeSiteIsSpreadOverHubs) {
+  const auto busier_hubs_share = [](int first, int second) {
+    const Simulated run(fmt::format(R"(
+      warmup_s = 9
+      duration_s = 1
+      places = [{{name = "za"}}, {{name = "c0", relays = 0}}, {{name = "c1", relays = 0}}, {{name = "c2", relays = 0}}]
+      paths = [{{between = ["za", "c0"]}}, {{between = ["za", "c1"]}}, {{between = ["za", "c2"]}}]
+      robots = [{{name = "a", place = "c0", count = {0}, frame_kb = 1}}, {{name = "b", place = "c1", count = {1}, frame_kb = 1}},
+                {{name = "c", place = "c2", count = {1}, frame_kb = 1}}]
+      servers = [{{place = "za", count = 2, median_ms = 60}}])",
+                                    first, second));
+    return std::max(share_at(run, "za-relays:0"), share_at(run, "za-relays:1"));
+  };
+  EXPECT_LT(busier_hubs_share(620, 1), 0.6);
+  EXPECT_GT(busier_hubs_share(210, 210), 0.66);
 }
 
 TEST(Zones, AHoldThatAZoneMissedBindsThereWhenItReturns) {

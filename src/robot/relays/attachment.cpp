@@ -54,10 +54,6 @@ bool has_offered_more(const RelayLink& relay) {
   return relay.path().echoed()[0] - kReachPatience - 2 * relay.throttle > relay.better_since;
 }
 
-bool may_soon_win(const RelayLink& standby) {
-  return standby.better_since != kNever || standby.race.in_doubt();
-}
-
 // A relay that was slow or lossy is still better than one with no servers in time. It is better
 // than one with few, too, once it seems well again.
 bool is_shunned(Instant now, const RelayLink& relay, const RelayLink& primary) {
@@ -217,8 +213,7 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   if (other == nullptr || is_preferred(now, *other, wants_plans)) return other;
   // What ails a hub may ail its whole zone, and then the standby is no better.
   const auto abroad = std::ranges::find_if(links_, [&](const RelayLink& relay) {
-    return is_abroad(relay) && !has_lapsed(now, relay) && is_preferred(now, relay, wants_plans) &&
-           !may_soon_win(*other);
+    return is_abroad(relay) && !has_lapsed(now, relay) && is_preferred(now, relay, wants_plans);
   });
   return abroad == links_.end() ? nullptr : &*abroad;
 }
