@@ -209,6 +209,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 
 | note | status |
 | --- | --- |
+| [A hub's cost when lines space packets out](hub-cost.md) | current |
 | [A relay with far too many robots](overload.md) | current |
 | [Cells](cells.md) | current |
 | [Failover and overload](failover.md) | current, but its answer to overload is replaced by [overload.md](overload.md) |
