@@ -45,6 +45,28 @@ TEST(OrderedFleet, BrakesWithinATenthOfASecondAndDrivesOnOnceLifted) {
   }
 }
 
+TEST(OrderedFleet, OfAnEstateIsHeldOnlyWhereTheKeyReaches) {
+  const std::string estate = R"(
+    warmup_s = 0
+    duration_s = 8
+    places = [{name = "zone"}, {name = "shop", relays = 0}, {name = "mall", relays = 0}]
+    paths = [{between = ["zone", "shop"]}, {between = ["zone", "mall"]}]
+    robots = [{count = 1, place = "shop"}, {name = "carts", count = 1, place = "mall"}]
+    servers = [{count = 4, place = "zone"}]
+    [[orders]]
+    verb = "hold"
+    at_s = 5
+    place = "zone"
+  )";
+  for (const std::string site : {"shop", "mall"}) {
+    const sim::Simulated run(fmt::format("{}site = '{}'", estate, site));
+    EXPECT_EQ(judge_orders(audit::Run::open({run.dir()}).value()), "");
+    EXPECT_EQ(drove(run, 0, 5500ms, 8s), site == "mall");
+  }
+  for (const char* slip : {"site = 'zone'", "site = 'shop'\ntarget = 'carts'"})
+    EXPECT_FALSE(lab::parse_scenario(estate + slip)) << slip;
+}
+
 TEST(OrderedFleet, IsHeldWhileItsRelayShedsHandshakes) {
   const sim::Simulated run(R"(
     warmup_s = 0

@@ -49,6 +49,7 @@ from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
 from draw import draw, tenth
 from field import FLEETS, check_field
+from doctored_hubs import HUB_CASES
 from doctored_joins import JOIN_CASES
 from doctored_ramps import RAMP_CASES
 from doctored_sites import SITE_CASES
@@ -66,6 +67,7 @@ ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
 # The cases for other scenarios, and the robot whose records they spoil.
 DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
+            HERE / "scenarios/hubs.toml": (HUB_CASES, "tugs:1"),
             HERE / "scenarios/joins.toml": (JOIN_CASES, "pickers:0"),
             HERE / "scenarios/ramps.toml": (RAMP_CASES, "kept:0"),
             HERE / "scenarios/sites.toml": (SITE_CASES, "runners:0"),

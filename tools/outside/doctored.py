@@ -16,7 +16,8 @@ Row = dict[str, str]
 NOT_FULLY = "P3: not braking at the full rate"
 AFTER_A_CANDIDATE = "P5: confirmed beside or after a candidate"
 AT_REST = ("stop", "stop", "stop")
-NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer", "wheels")
+NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer", "wheels", "commands",
+         "takeovers", "orders")
 
 
 class Run:

@@ -15,6 +15,7 @@ from pathlib import Path
 import motion
 from beat import check_beat
 from credit import check_log
+from customers import Hold, check_customer, read_holds
 from faults import Faults
 from figures import Tally, check_expected, check_report, fleet_figures, tally
 from findings import Findings
@@ -28,11 +29,11 @@ from timing import check_envelope, check_timing
 from wheels import check_wheels
 
 # Workers inherit these by fork, which spares copying the tables to them.
-_run: tuple[Tables, Scenario, Faults, bool]
+_run: tuple[Tables, Scenario, Faults, list[Hold], bool]
 
 
 def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
-    tables, scenario, faults, simulated = _run
+    tables, scenario, faults, holds, simulated = _run
     try:
         robot = Robot(name, tables.records(name), scenario, faults, simulated)
     except ValueError as error:
@@ -48,6 +49,7 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     check_wheels(robot)
     check_steering(robot)
     check_drivers(robot)
+    check_customer(robot, holds)
     if simulated:
         check_timing(robot)
     return robot.findings, tally(robot, check_beat(robot), check_log(robot))
@@ -63,7 +65,7 @@ def judge(scenario_path: Path, folder: Path, report: Path | None = None,
     faults.power_cuts = [(micros(start), micros(end)) for start, end in power_cuts]
     for stranger in tables.robots() - scenario.robots.keys():
         findings.add("form: no such robot", stranger)
-    _run = (tables, scenario, faults, simulated)
+    _run = (tables, scenario, faults, read_holds(folder, scenario, findings), simulated)
     if jobs > 1:
         with multiprocessing.get_context("fork").Pool(jobs) as pool:
             results = pool.map(_judge_robot, scenario.robots)

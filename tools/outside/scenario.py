@@ -91,6 +91,12 @@ class Scenario:
             each["name"]: Limits(fleet | each["limits"], each["base"] == "timeout", each["base"])
             for each in self.robots.values()}
         self.faults: list[Table] = top.get("faults", [])
+        self.orders: list[Table] = top.get("orders", [])
+        lived_in = {robot["place"] for robot in self.robots.values()}
+        zones = {name for name, place in self.places.items() if place["relays"]} - lived_in
+        self.customers = {name for name, place in self.places.items()
+                          if name in lived_in and not place["relays"]
+                          and any(frozenset((name, zone)) in self.paths for zone in zones)}
         self.persons: dict[str, Table] = {}
         self.persons = _nodes([dict(name="persons", count=len(self.targets(group["target"])))
                                | group for group in top.get("persons", [])])

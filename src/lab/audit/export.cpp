@@ -28,9 +28,10 @@ enum Table : std::uint8_t {
   kTimer,
   kWheels,
   kCommands,
-  kTakeovers
+  kTakeovers,
+  kOrders
 };
-constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kTables = {{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 11> kTables = {{
     {"motors.csv", "robot,boot,tick,t_us,run_us,v,w,source,frame,trip,to_goal_m\n"},
     {"log.csv", "robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n"},
     {"frames.csv", "robot,boot,frame,t_us\n"},
@@ -41,6 +42,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kTables 
     {"wheels.csv", "robot,t_us,run_us,v,w\n"},
     {"commands.csv", "person,robot,boot,frame,step_us,v,w\n"},
     {"takeovers.csv", "person,robot,run_us,event\n"},
+    {"orders.csv", "giver,run_us,event,relay\n"},
 }};
 using Rows = std::array<std::string, kTables.size()>;
 
@@ -149,6 +151,11 @@ Rows headers_and_host_rows(const Run& run) {
     for (const records::Fault& fault : records.faults) {
       add_row(rows[kFaults], fault.at.count(), fault.index, csv_text(fault.kind),
               csv_text(fault.node), fault.undone ? 1 : 0);
+    }
+    for (const records::Order& one : records.orders) {
+      constexpr std::array kEvents{"confirmed", "lifting", "lifted"};
+      add_row(rows[kOrders], csv_text(one.giver), one.at.count(),
+              kEvents[static_cast<std::size_t>(one.event) % kEvents.size()], csv_text(one.relay));
     }
     for (const auto [at, late] : records.hold_ups) {
       add_row(rows[kTimer], host, at.count(), late.count());

@@ -22,6 +22,7 @@ struct Order {
   std::optional<Duration> lasts;  // Then its operator begins to lift it.
   NodeRange target;
   std::string target_name;
+  std::string site;  // If set, the operator has that customer's key, and `target` is there.
   std::optional<double> percent;
   std::vector<double> area;  // The x and y of each corner.
   std::int32_t to_um_s = 0;

@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "lab/scenario/keys.h"
 
@@ -23,6 +25,19 @@ NodeRange read_robots_ordered(config::Table& table, const Scenario& scenario) {
   return *target;
 }
 
+// With no target, all of that customer's robots.
+void keep_to_site(config::Table& table, const Scenario& scenario, Order& order) {
+  const auto is_own = [&](NodeIndex robot) { return scenario.identity(robot).site == order.site; };
+  auto& [first, end] = order.target;
+  if (!table.has("target")) {
+    while (first < end && !is_own(first)) ++first;
+    while (first < end && !is_own(end - 1)) --end;
+    order.target_name = "all robots of " + order.site;
+  }
+  if (first == end || !std::ranges::all_of(std::views::iota(first, end), is_own))
+    table.refuse("site", "must be the customer of all of `target`, or of groups that are in a row");
+}
+
 Order read_order(config::Table& table, const Scenario& scenario) {
   using enum Order::Verb;
   Order order{.giver = static_cast<NodeIndex>(scenario.nodes.size())};
@@ -32,6 +47,8 @@ Order read_order(config::Table& table, const Scenario& scenario) {
   if (table.has("for_s")) order.lasts = table.duration("for_s", {}, kRunSeconds);
   order.target = read_robots_ordered(table, scenario);
   order.target_name = table.text("target", "all robots");
+  order.site = table.text("site", "");
+  if (!order.site.empty()) keep_to_site(table, scenario, order);
   if (table.has("percent")) order.percent = table.number("percent", 100, {0.01, 100});
   order.area = table.numbers("area", {-1e5, 1e5});
   if (table.has("area") && (order.area.size() < 6 || order.area.size() % 2 != 0)) {

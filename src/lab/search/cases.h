@@ -27,20 +27,22 @@ enum class Property : std::uint8_t {
   kPods,
   kPooling,
   kBadGpu,
-  kPersons
+  kPersons,
+  kHubs
 };
 
-inline constexpr std::array<std::string_view, 15> kPropertyNames = {
-    "recovery",  "late-robots",   "useless-servers", "one-more-server", "later-expiry",
-    "bad-relay", "pinned-robots", "batching",        "bad-server",      "radios-and-places",
-    "orders",    "pods",          "pooling",         "bad-gpu",         "persons"};
+inline constexpr std::array<std::string_view, 16> kPropertyNames = {
+    "recovery",     "late-robots",       "useless-servers", "one-more-server",
+    "later-expiry", "bad-relay",         "pinned-robots",   "batching",
+    "bad-server",   "radios-and-places", "orders",          "pods",
+    "pooling",      "bad-gpu",           "persons",         "hubs"};
 // Those that follow the first.
 inline constexpr std::size_t kComparisons =
     static_cast<std::size_t>(Property::kRadiosAndPlaces) - 1;
 
 constexpr bool compares(Property property) {
   return (property != Property::kRecovery && property < Property::kRadiosAndPlaces) ||
-         (property > Property::kPods && property != Property::kPersons);
+         (property > Property::kPods && property < Property::kPersons);
 }
 
 constexpr std::string_view name_of(Property property) {
@@ -62,7 +64,7 @@ struct Trial {
 // Every fault ends, and the fleet then has time enough to show that it recovers.
 // For a property that compares nothing.
 Trial draw_trial(std::uint64_t seed, Property property = Property::kRecovery);
-Trial draw_order_trial(std::uint64_t seed, bool with_persons = false);
+Trial draw_order_trial(std::uint64_t seed, Property property = Property::kOrders);
 
 // Groups that only the variant has.
 inline constexpr std::string_view kLateRobots = "late";

@@ -19,6 +19,7 @@ using Verb = lab::Order::Verb;
 constexpr Duration kNotYet = Duration::max();
 // For two sound nodes to link up and tell each other what they know.
 constexpr Duration kTimeToTell = 4s;
+constexpr Duration kTimeToReachEveryHub = 500ms;
 constexpr Duration kTimeToBrake = 300ms;
 constexpr Tick kTicksToSave = 1;
 
@@ -188,6 +189,11 @@ class OrderJudge {
     if (!told.stands(plan.at) || std::ranges::any_of(scenario_.faults, corrupts)) return false;
     const auto kept_it = [&](NodeIndex node) { return !was_wiped(node, {told.given, plan.at}); };
     if (told.savers.contains(relay) && kept_it(relay)) return true;
+    // No hub steers through a confirmed order, even if it is cut off.
+    if (!scenario_.identity(one.robot).site.empty() &&
+        std::ranges::count(told.savers, false, kept_it) <= 1) {
+      return plan.at > told.confirmed + kTimeToReachEveryHub;
+    }
     const std::vector<Duration>& starts = run_.history(plan.relay).starts;
     const Duration returned = *std::prev(std::ranges::upper_bound(starts, plan.at));
     if (returned < told.confirmed) return false;

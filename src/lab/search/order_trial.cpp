@@ -11,9 +11,10 @@ constexpr double kOrdersStormEndsS = 22;
 
 class OrderDraw : private Dice {
  public:
-  OrderDraw(std::uint64_t seed, bool with_persons)
-      : Dice(with_persons ? "persons" : "orders", seed) {
+  OrderDraw(std::uint64_t seed, Property property) : Dice(name_of(property), seed) {
+    const bool with_persons = property == Property::kPersons;
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = 32\n", seed);
+    if (property == Property::kHubs) draw_estate();
     draw_fleet();
     for (int count = with_persons ? scattered(1, 4) : 0; count > 0; --count) draw_persons();
     for (int count = scattered(1, 5); count > 0; --count) draw_order();
@@ -23,6 +24,28 @@ class OrderDraw : private Dice {
   [[nodiscard]] const Trial& trial() const { return trial_; }
 
  private:
+  // The zones come first, then the pickers' customer, and then one with two carts.
+  void draw_estate() {
+    zones_ = one_of({2, 3});
+    relays_ = 0;
+    for (int at = 0; at < zones_ + 2; ++at) {
+      Table place("[[places]]");
+      const std::string name = place.set("name", place_name(at));
+      relays_ += place.set("relays", at < zones_ ? one_of({2, 2, 3}) : 0);
+      trial_.fleet += place.text();
+      for (int zone = 0; zone < std::min(at, zones_); ++zone) {
+        Table path("[[paths]]");
+        path.set_list("between", fmt::format(R"("{}", "{}")", place_name(zone), name));
+        path.set("round_trip_ms", scattered(2.0, 40.0));
+        trial_.fleet += path.text();
+      }
+    }
+  }
+
+  [[nodiscard]] std::string place_name(int at) const {
+    return fmt::format("{}-{}", at < zones_ ? "zone" : "shop", at);
+  }
+
   void draw_fleet() {
     Table limits("[limits]");
     limits.set("expire_after_ms", one_of({500, 1500}));
@@ -34,7 +57,10 @@ class OrderDraw : private Dice {
     robots.set("duplicate", one_of({0.0, 0.05}));
     Table relays("[relays]");
     relays.set("count", relays_);
-    trial_.fleet += limits.text() + robots.text() + relays.text();
+    Table carts("[[robots]]\nname = \"carts\"\ncount = 2\nframe_kb = 1");
+    carts.set("place", place_name(zones_ + 1));
+    if (zones_ > 0) robots.set("place", place_name(zones_));
+    trial_.fleet += limits.text() + robots.text() + (zones_ > 0 ? carts : relays).text();
     for (const std::string_view name : {"pool", "spare"}) {
       Table servers("[[servers]]");
       servers.set("name", name);
@@ -42,6 +68,7 @@ class OrderDraw : private Dice {
       servers.set("count", scattered(1, 3));
       servers.set("slots", 2);
       servers.set("median_ms", one_of({30, 300}));
+      if (zones_ > 0) servers.set("place", place_name(below(zones_)));
       trial_.fleet += servers.text();
     }
   }
@@ -91,7 +118,14 @@ class OrderDraw : private Dice {
     const std::string_view verb = table.set("verb", one_of({"hold", "hold", "limit", "model"}));
     if (verb == "limit") table.set("to", one_of({0.1, 0.5}));
     if (verb == "model") table.set("model_version", one_of({"pool", "spare"}));
-    if (chance(0.6)) table.set("target", part_of("pickers", robots_));
+    const bool has_target = chance(0.6);
+    if (has_target) table.set("target", part_of("pickers", robots_));
+    if (zones_ > 0) {
+      // At a zone, it is the vendor's.
+      const int place = chance(0.3) ? below(zones_) : zones_ + below(has_target ? 1 : 2);
+      table.set("place", place_name(place));
+      if (place >= zones_) table.set("site", place_name(place));
+    }
     if (chance(0.1)) table.set("percent", 50);
     if (chance(0.25)) {
       table.set_list("area",
@@ -101,6 +135,10 @@ class OrderDraw : private Dice {
   }
 
   void draw_fault() {
+    if (zones_ > 0 && chance(0.15)) {
+      Table table = fault_of("line_down", place_name(below(zones_ + 2)));
+      return add(table, true);
+    }
     const std::string_view kind = one_of(
         {"kill", "kill", "wipe", "wipe", "power_loss", "pause", "drain", "cut", "cut", "link"});
     Table table = fault_of(kind, any_nodes());
@@ -117,6 +155,7 @@ class OrderDraw : private Dice {
 
   int robots_ = scattered(2, 8);
   int relays_ = one_of({1, 2, 2, 3, 3, 4});
+  int zones_ = 0;
   std::vector<double> moments_s_{5};
   std::vector<std::string> persons_;
   Trial trial_;
@@ -124,8 +163,8 @@ class OrderDraw : private Dice {
 
 }  // namespace
 
-Trial draw_order_trial(std::uint64_t seed, bool with_persons) {
-  return OrderDraw(seed, with_persons).trial();
+Trial draw_order_trial(std::uint64_t seed, Property property) {
+  return OrderDraw(seed, property).trial();
 }
 
 }  // namespace leash::search

@@ -79,6 +79,7 @@ std::vector<Case> Search::cases_of(std::uint64_t seed) const {
   cases.push_back({Property::kRadiosAndPlaces, seed});
   cases.push_back({Property::kOrders, seed});
   cases.push_back({Property::kPersons, seed});
+  cases.push_back({Property::kHubs, seed});
   cases.push_back({Property::kPods, seed});
   if (turn < 2) cases.push_back({turn == 0 ? Property::kPooling : Property::kBadGpu, seed});
   return cases;

@@ -447,8 +447,8 @@ std::string Trial::text() const {
 }
 
 Trial draw_trial(std::uint64_t seed, Property property) {
-  if (property == Property::kOrders) return draw_order_trial(seed);
-  if (property == Property::kPersons) return draw_order_trial(seed, true);
+  if (property == Property::kOrders || property >= Property::kPersons)
+    return draw_order_trial(seed, property);
   if (property == Property::kPods) return Draw(seed, Dice("pods", seed).chance(0.25), true).trial();
   return Draw(seed, property == Property::kRadiosAndPlaces, false).trial();
 }

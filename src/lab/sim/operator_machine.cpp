@@ -2,14 +2,23 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "orders/vendors.h"
 
 namespace leash::sim {
+namespace {
+
+NodeIndex count_robots(const lab::Scenario& scenario, const std::string& site, lab::NodeRange of) {
+  return std::ranges::count(std::views::iota(of.first, of.end), site,
+                            [&](NodeIndex robot) { return scenario.identity(robot).site; });
+}
+
+}  // namespace
 
 void OperatorMachine::boot() {
   const lab::Order& order = *std::ranges::find(shard_.scenario.orders, index_, &lab::Order::giver);
-  drive(messenger_.emplace(seeds(), port_));
+  drive(messenger_.emplace(seeds(order), port_));
   begin({.give = message_for(order)});
   if (order.lasts) lift_timer_.set(time() + *order.lasts);
 }
@@ -48,7 +57,7 @@ void OperatorMachine::reschedule() {
   }
 }
 
-orders::Seeds OperatorMachine::seeds() const {
+orders::Seeds OperatorMachine::seeds(const lab::Order& order) const {
   const lab::Scenario& scenario = shard_.scenario;
   if (scenario.places.empty()) return {{"", first_relays()}};
   orders::Seeds seeds;
@@ -57,7 +66,9 @@ orders::Seeds OperatorMachine::seeds() const {
     for (const NodeIndex hub : scenario.first_hubs(relay))
       seeds[wire::kEstate].push_back(scenario.nodes[hub].name);
   }
-  return seeds;
+  // One key of the estate is enough for customers' robots.
+  if (count_robots(scenario, "", order.target) > 0) return seeds;
+  return {{order.site.empty() ? wire::kEstate : "", seeds[wire::kEstate]}};
 }
 
 wire::Signature OperatorMachine::signature() const {
@@ -73,7 +84,7 @@ wire::Order OperatorMachine::message_for(const lab::Order& order) const {
   wire::Order message;
   *message.mutable_given() = signature();
   // It has the vendor's key too, and one id must do for the estate and for each site.
-  if (seeds().contains(wire::kEstate))
+  if (seeds(order).contains(wire::kEstate))
     message.mutable_id()->set_series(orders::kVendorsBit | static_cast<std::uint32_t>(index_));
   if (order.verb == lab::Order::Verb::kLimit) message.set_kind(wire::Order::LIMIT);
   if (order.verb == lab::Order::Verb::kModel) message.set_kind(wire::Order::MODEL);
@@ -84,7 +95,11 @@ wire::Order OperatorMachine::message_for(const lab::Order& order) const {
   wire::Selection& robots = *message.mutable_robots();
   if (order.percent) robots.set_hundredths(std::lround(100 * *order.percent));
   for (const double value : order.area) robots.add_area(static_cast<float>(value));
-  if (order.target.size() == scenario.robot_count()) return message;
+  // It is for the hubs to keep a customer's order to its site.
+  const NodeIndex all = scenario.robot_count();
+  if (order.target.size() ==
+      (order.site.empty() ? all : count_robots(scenario, order.site, {0, all})))
+    return message;
   const lab::RobotGroup& group = scenario.robot_group(order.target.first);
   if (order.target.size() == group.nodes.size()) {
     const std::string first = scenario.identity(group.nodes.first).name;

@@ -19,7 +19,7 @@ class OperatorMachine final : public Machine {
   [[nodiscard]] bool drained() const override { return true; }
   void reschedule() override;
 
-  [[nodiscard]] orders::Seeds seeds() const;
+  [[nodiscard]] orders::Seeds seeds(const lab::Order& order) const;
   [[nodiscard]] wire::Signature signature() const;
   [[nodiscard]] wire::Order message_for(const lab::Order& order) const;
   void begin(orders::Errand errand);
