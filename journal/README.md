@@ -169,6 +169,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Only the robot knows where it is](positions.md) | current |
 | [Operators' orders](orders.md) | current |
 | [Orders for 2,000 customers, on hubs in several zones](estate-orders.md) | current |
+| [Orders, customers and the archive, tested by someone who did not write them](hubs-from-outside.md) | current |
 | [Restraints have owners, and other computers name what they lift](ros-orders-by-name.md) | current |
 | [Taking orders by VDA 5050](vda5050.md) | current |
 | [Tasks on the robot](tasks.md) | current |
