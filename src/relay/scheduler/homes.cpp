@@ -10,8 +10,6 @@ namespace {
 
 // Under this load a pod's frames hardly wait, so a robot goes by what the pod can do for it.
 constexpr double kLightLoad = 0.6;
-// A pod may have 1% more load for each so many that it gives a robot more for its credit.
-constexpr double kYieldForLoad = 4;
 // All relays' robots choose at once, by loads that are some calls old. With twice these, loads
 // swing.
 constexpr double kChoosiness = 4;
@@ -21,9 +19,10 @@ bool can_house(const RobotLink& robot, const Tier& tier, const Pool& pool) {
   return tier.pods && robot.prospect.on(tier.id) != nullptr && !stays_on_site(robot, tier, pool);
 }
 
+// The load that the robot meets there, for what it drives on its credit.
 double price_of(const ServerLink& pod, const RobotLink& robot) {
   return (pod.erratic ? 2 : 1) * std::max(kLightLoad, pod.load()) /
-         std::pow(robot.prospect.on(pod.tier->id)->yield(), 1 / kYieldForLoad);
+         robot.prospect.on(pod.tier->id)->yield();
 }
 
 // By chance, and mostly a cheap one.
