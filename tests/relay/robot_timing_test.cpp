@@ -48,6 +48,13 @@ TEST_F(RobotTimingTest, AFirstHeartbeatThatWasHeldUpIsForgottenAtOnce) {
   EXPECT_NEAR(timing_.time_at(at(6s)), 6, 1e-9);
 }
 
+TEST_F(RobotTimingTest, OneSlowFrameAfterATakeoverDoesNotMakeARobotTooLate) {
+  beat(0s);
+  timing_.take_over(0, 0);
+  frame(100ms, 493ms, 350ms);
+  EXPECT_LT(timing_.uplink_s(), 0.05);
+}
+
 TEST_F(RobotTimingTest, WindowsEndOnTheRobotsTicks) {
   beat(0s);
   const Window window = frame(1s, 493ms);
