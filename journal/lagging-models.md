@@ -81,3 +81,9 @@ A fleet's rightful jumps may well come more often than once in 400 calls, so the
 | 45, of four robots at once, as real processes | | missed: 995 wrong ticks in 20 s |
 
 Sound models keep the same share of useful calls, by the same test. The last row is still open. Closing it would take a repeat of every such jump, whose cost has no bound.
+
+## A robot that asks again at once
+
+Once pods' robots no longer backed off after a failed call, the control of the open bug's script failed in three runs of three: about 980 wrong ticks in 20 s, with no false alarm. The first jump was
+repeated, differed, and emptied the reserve. That robot then asked again before any other. A lag gave it the answer to its own last frame, the repeat agreed, and the doubt was gone.
+Now such an agreement counts for nothing, while the model has served another robot within 32 calls. A lone robot is as before, and so is the share of useful calls that the test demands.

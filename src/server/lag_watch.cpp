@@ -249,7 +249,14 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
     // Robots that take turns on several slots can put the same frame before it again. But they
     // are all held by now, so nothing comes before one more repeat.
     if (!differs && held_.size() > 1 && !std::exchange(repeats_again_, true)) return repeat(now);
-    doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
+    // A robot whose call failed asks again at once, and even a lag then gives it its own plan.
+    const auto is_anothers = [&](const Seen& other) { return other.robot != doubted_; };
+    const bool shows_nothing =
+        !differs && first.row.robot == doubted_ && std::ranges::any_of(seen_, is_anothers);
+    if (!shows_nothing) {
+      doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
+      doubted_ = differs ? first.row.robot : RobotKey();
+    }
     // The jumps of a model that picks among far-apart plans would use any credit up.
     if (differs) credit_ = std::min(credit_, 0);
     if (doubt_ > most_doubt_ && has_joined_) accuse(now, first.row, second);

@@ -107,6 +107,7 @@ class LagWatch final : public Model, private ModelListener {
   bool repeats_again_ = false;
   int doubt_ = 0;  // Repeats that differed, less those that have agreed since.
   int most_doubt_ = 0;
+  RobotKey doubted_;  // The robot of the last repeat, if that differed or showed nothing.
   std::unique_ptr<Model> model_;  // Last, so that it ends first.
 };
 

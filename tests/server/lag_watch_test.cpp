@@ -136,6 +136,7 @@ class Fleet final : private ModelListener {
   int slots = 1;
   Duration budget = 450ms;  // Zero: no call leaves time for a second.
   std::string load = "first";
+  bool asks_again = false;        // On one slot, a robot whose call failed has the next call too.
   std::vector<float> turn_rates;  // Of each robot, if they are not to follow from its number.
 
   std::vector<std::string> warnings;
@@ -200,6 +201,7 @@ class Fleet final : private ModelListener {
   void on_model_lost(Instant /*now*/) override { is_ready = false; }
   void on_model_done(Instant /*now*/, CallId call, ModelOutputs outputs) override {
     const int robot = running_.extract(call).mapped();
+    if (asks_again && robot != kNobody && !outputs.front()) --turn_;
     if (robot == kNobody || !outputs.front()) return;
     ++answered;
     crossed += (outputs.front()->values(0) > 0.25) == (robot == 0);
@@ -316,6 +318,22 @@ TEST(LagWatch, CatchesALagAfterAnyNumberOfRightfulJumps) {
       // Once lone jumps have used up their share, it takes a second one.
       EXPECT_LE(fleet.crossed, jumps > 10 ? 1 : 0) << noise << ' ' << jumps;
     }
+  }
+}
+
+TEST(LagWatch, CatchesALagThoughEachFailedRobotAsksAgainAtOnce) {
+  for (const int robots : {2, 4}) {
+    Fleet fleet(robots);
+    fleet.robots = robots;
+    fleet.asks_again = true;
+    fleet.quirk = with_noise(lag(0), 0.002F);
+    fleet.open();
+    fleet.work_for(200);
+    ASSERT_GT(fleet.answered, 100);
+    fleet.quirk = with_noise(lag(1), 0.002F);
+    fleet.work_for(40);
+    EXPECT_FALSE(fleet.is_ready) << robots;
+    EXPECT_EQ(fleet.crossed, 0) << robots;
   }
 }
 
