@@ -378,24 +378,24 @@ TEST(FollowingCheck, ABlockedRobotThatIsBumpedGoesOnOnceItIsFree) {
   }
 }
 
-// The readings are those of the example's robot, as it meets a pane at 0.3 rad.
-TEST(FollowingCheck, ARobotThatIsSwungRoundByWhatItHitsOnlyHaltsUnlessItTurnsOn) {
-  const auto fault_after = [](double share_of_speed, Duration swing) {
-    Bench bench({});
-    bench.run(0.6, 2s);
-    bench.spoil = [&](Odometry& reading) {
-      reading.linear_m_s *= share_of_speed;
-      reading.angular_rad_s = -1.3;
-      return true;
-    };
-    bench.run(0.6, swing);
-    bench.spoil = kSound;
-    bench.run(0.6, 1s);
-    return bench.fault();
-  };
-  EXPECT_EQ(fault_after(0.55, 400ms), Hindrance::BASE_ASTRAY);
-  EXPECT_EQ(fault_after(0.55, 800ms), Hindrance::BASE_OVERRAN);
-  EXPECT_EQ(fault_after(1, 400ms), Hindrance::BASE_OVERRAN);
+// A robot that hits something aslant gives the same readings, and so cannot be excused.
+TEST(FollowingCheck, ABaseWithOneDeadWeakOrReversedMotorIsNotTriedAgain) {
+  constexpr double kTrackM = 0.44;
+  for (const double gain : {0.0, 0.3, -1.0}) {
+    for (const Duration sound_for : {0s, 2s}) {
+      Bench bench({});
+      bench.run(0.6, sound_for);
+      ASSERT_EQ(bench.fault(), std::nullopt);
+      bench.spoil = [&](Odometry& reading) {
+        reading.angular_rad_s = reading.linear_m_s * (1 - gain) / kTrackM;
+        reading.linear_m_s *= (1 + gain) / 2;
+        return true;
+      };
+      bench.run(0.6, 1s);
+      EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN) << gain;
+      EXPECT_GT(bench.fastest, 0.2);
+    }
+  }
 }
 
 TEST(FollowingCheck, ABaseThatStandsIsTriedAgainFromRest) {

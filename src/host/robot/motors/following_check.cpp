@@ -20,9 +20,6 @@ constexpr Duration kLongestStep = 200ms;
 // long. A bounce goes no further than this times the noise: 16 cm by default.
 constexpr Duration kBounceWithin = 2s;
 constexpr double kBounceS = 2;
-// A robot that meets something aslant is slowed, and swung round until it is square or at rest.
-constexpr double kSlowedTo = 0.75;
-constexpr Duration kSwingLasts = 400ms;
 constexpr double kRounding = 1e-6;
 constexpr Duration kHold = 3s;
 constexpr Duration kLongestUnwatched = 1s;
@@ -139,20 +136,10 @@ bool FollowingCheck::is_lone_leap(const Steps& steps) {
   return std::ranges::any_of(steps, leaps) && std::exchange(leapt_at_, at) < at - kHold;
 }
 
-// While it is told to slow down, a turn may be one that the base is slow to end.
-bool FollowingCheck::is_swung(const Steps& steps) const {
-  const double told = sent_[(next_ + sent_.size() - 1) % sent_.size()].velocity.linear_um_s * 1e-6;
-  const Step& ahead = steps[told > 0 ? 0 : 1];
-  return ahead.high > ahead.noise && std::abs(told) >= ahead.high - kRounding &&
-         ahead.speed < kSlowedTo * ahead.high &&
-         std::max(steps[2].distance_over(), steps[3].distance_over()) > 0;
-}
-
 void FollowingCheck::judge(const Steps& steps, bool unbroken) {
   const Instant measured = steps.front().at;
   bool still = true;
   bool behind = false;
-  if (is_swung(steps)) swung_at_ = measured;
   for (std::size_t way = 0; way < steps.size(); ++way) {
     const Step& step = steps[way];
     behind |= shortfall_[way].add(step);
@@ -161,8 +148,7 @@ void FollowingCheck::judge(const Steps& steps, bool unbroken) {
       rebounds_[way].distance += (step.speed - step.most()) * step.seconds;
     }
     if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
-      const bool swings = way >= 2 && swung_at_ >= measured - kSwingLasts;
-      overran_ |= !swings && blames_the_base(excess.since, step, rebounds_[way]);
+      overran_ |= blames_the_base(excess.since, step, rebounds_[way]);
       // While there are no commands, the guard already waits for rest.
       if (unbroken) held_until_ = measured + kHold;
       excess.sum = 0;

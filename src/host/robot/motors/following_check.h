@@ -99,7 +99,6 @@ class FollowingCheck {
   [[nodiscard]] std::optional<Span> commands_before(Instant time) const;
   [[nodiscard]] Steps steps_of(Instant measured, StopTimer::Speeds speeds, const Span& told) const;
   bool is_lone_leap(const Steps& steps);
-  [[nodiscard]] bool is_swung(const Steps& steps) const;
   void judge(const Steps& steps, bool unbroken);
   bool blames_the_base(Instant since, const Step& step, const Rebound& rebound);
 
@@ -119,7 +118,6 @@ class FollowingCheck {
   Instant still_at_ = Instant::min();         // The last reading of rest.
   Instant blocked_at_ = Instant::min();       // The last of those that should have shown motion.
   Instant leapt_at_ = Instant::min();         // The last that was too fast all by itself.
-  Instant swung_at_ = Instant::min();         // The last that showed it glance off something.
   bool has_followed_ = true;                  // A command, since it was last blocked.
   std::int64_t shortfalls_ = 0;               // That began a hold.
   Instant held_until_ = Instant::min();
