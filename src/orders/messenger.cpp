@@ -77,6 +77,12 @@ Messenger::Messenger(const Seeds& seeds, wire::Network& network) : network_(netw
 void Messenger::begin(Instant now, Errand errand) {
   errand_ = std::move(errand);
   began_ = now;
+  // A relay that missed the last order would deal its id again. It keeps none for a new link.
+  for (Site& site : std::views::values(sites_)) {
+    for (Line& line : std::views::values(site.lines)) {
+      if (line.keeps_used_id) drop(line);
+    }
+  }
   if (errand_.give) use_spare_id();
   start_afresh(now);
 }
@@ -85,14 +91,18 @@ void Messenger::use_spare_id() {
   for (auto& [name, site] : sites_) {
     for (Line& line : std::views::values(site.lines)) {
       const auto spare = std::exchange(line.spare, std::nullopt);
-      if (spare && lacks_id() && name == errand_.site) *errand_.give->mutable_id() = *spare;
+      if (spare && lacks_id() && name == errand_.site) use_id(line, *spare);
     }
   }
 }
 
+void Messenger::use_id(Line& dealer, const wire::OrderId& id) {
+  *errand_.give->mutable_id() = id;
+  dealer.keeps_used_id = true;
+}
+
 void Messenger::start_afresh(Instant now) {
   first_request_ = requests_ + 1;
-  if (errand_.give && !lacks_id()) spent_.insert(id_of(*errand_.give));
   unsettled_ = sites_.size();
   last_settled_ = kNever;
   for (Site& site : std::views::values(sites_)) {
@@ -126,6 +136,7 @@ void Messenger::hang_up() {
 void Messenger::drop(Line& line) {
   line.channel.reset();
   line.spare.reset();
+  line.keeps_used_id = false;
   places_.erase(line.link);
   network_.close(std::exchange(line.link, {}));
 }
@@ -169,15 +180,15 @@ void Messenger::on_datagram(Instant now, LinkId link, std::string_view datagram)
   }
   line->heard = now;
   if (on_other && !message.has_order_report()) return on_other(now, *site, line->name, message);
-  if (const wire::OrderReport& report = message.order_report();
-      errand_.reserves_at && report.has_id()) {
-    const Id id = id_of(report.id().series(), report.id().number());
-    if (report.number() >= first_request_ && !spent_.contains(id)) line->spare = report.id();
+  wire::OrderReport& report = *message.mutable_order_report();
+  if (report.number() < first_request_) return;
+  if (errand_.reserves_at && report.has_id()) {
+    line->spare = report.id();
     return;
   }
-  const std::uint64_t least = line->report ? line->report->number() : first_request_;
-  if (done() || message.order_report().number() < least) return;
-  on_report(now, *site, *line, *message.mutable_order_report());
+  if (report.refusal().empty()) line->keeps_used_id = false;
+  if (done() || (line->report && report.number() < line->report->number())) return;
+  on_report(now, *site, *line, report);
 }
 
 void Messenger::on_report(Instant now, const std::string& name, Line& line,
@@ -201,7 +212,7 @@ void Messenger::on_report(Instant now, const std::string& name, Line& line,
   }
   if (lacks_id()) {
     if (!report.has_id()) return;
-    *errand_.give->mutable_id() = report.id();
+    use_id(line, report.id());
     if (errand_.give->regional() && restrains(*errand_.give)) errand_.warrant(*errand_.give);
     if (errand_.roll_call) errand_.roll_call = errand_.give;
     return start_afresh(now);

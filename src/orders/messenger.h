@@ -120,6 +120,7 @@ class Messenger final : public wire::Node {
     bool was_told = false;                    // Of the order or lift.
     bool has_taken = false;
     std::optional<wire::OrderId> spare;  // That its relay keeps for this link, until any order.
+    bool keeps_used_id = false;          // Its relay dealt the order's id, and has not taken that.
   };
   struct Site {
     std::map<std::string, Line> lines;  // By address.
@@ -141,6 +142,7 @@ class Messenger final : public wire::Node {
   }
   [[nodiscard]] bool lacks_id() const { return errand_.give && !errand_.give->has_id(); }
   void use_spare_id();
+  void use_id(Line& dealer, const wire::OrderId& id);
   void start_afresh(Instant now);
   void dial(Instant now, const std::string& site, const std::string& address, Line& line);
   void ask(Instant now, const Site& site, Line& line);
@@ -157,7 +159,6 @@ class Messenger final : public wire::Node {
   Instant last_settled_ = kNever;  // Of those that it visits.
   std::uint64_t requests_ = 0;
   std::uint64_t first_request_ = 0;  // Reports on earlier ones tell of something else.
-  std::set<Id> spent_;               // A relay that missed an order offers its id again.
   Instant began_;
   Instant next_round_ = kNever;
   std::map<std::uint64_t, Region> regions_;  // By digest.

@@ -51,6 +51,34 @@ TEST_F(Orders, AreNotListedByAWipedRelayBeforeTheOthersCanHaveFoundIt) {
   }
 }
 
+// A desk keeps its links from one order to the next. These two relays do not hear each other.
+TEST_F(Orders, GetNoIdThatWasUsedUnheardByTheRelayThatDealtIt) {
+  for (const char* name : {"a", "b"}) start(name, {}, CatchUp::kAlone);
+  const auto at_desk = [this](orders::Errand errand) {
+    messenger_.begin(board_.now(), std::move(errand));
+    EXPECT_TRUE(board_.run_until([&] { return messenger_.done(); }));
+    board_.run_for(100ms);
+  };
+  std::set<orders::Id> ids;
+  const auto give = [&] {
+    at_desk({.give = hold()});
+    EXPECT_TRUE(ids.insert(orders::id_of(*messenger_.errand().give)).second);
+  };
+  board_.run_for(5s);
+  for (const bool looks_between : {false, true}) {
+    at_desk({.reserves_at = ""});
+    hosts_["a"].port->unplug();
+    give();
+    hosts_["a"].port->plug(*hosts_["a"].relay);
+    if (looks_between) at_desk({.reserves_at = ""});
+    give();
+    messenger_.hang_up();
+    board_.run_for(100ms);
+    give();  // As the next caller.
+  }
+  EXPECT_EQ(view("b").in_force.size(), 6);
+}
+
 TEST_F(Orders, AreNotSaidToBeObeyedWhileARelayIsNotHeard) {
   for (const char* name : {"a", "b", "c"}) start(name, {"a", "b", "c"});
   const orders::Errand errand{.give = hold(), .roll_call = hold(), .wait = true};
