@@ -52,6 +52,35 @@ TEST_F(Drivers, APersonWhoDidNotTakeItFromTheLast) {
   EXPECT_EQ(run_.audit().broken_promises, 0);
 }
 
+TEST_F(Drivers, APersonWhoGainsByAnothersTakingItAway) {
+  auto& all = run_.robot().takeovers;
+  all.insert(all.end() - 1, {{3s, "first", Event::kTakes},
+                             {3s, "first", Event::kConfirmed},
+                             {3s, "second", Event::kTakesFromOthers}});
+  EXPECT_TRUE(breaks(run_.audit(), kOrdered, "persons:0 drove, though first had"));
+}
+
+TEST_F(Drivers, AModelThatABystanderHandedBackTo) {
+  event(Event::kHandsBack) = {5s, "another", Event::kTakesFromOthers};
+  add({5100ms, "bystander", Event::kHandsBack});
+  EXPECT_TRUE(breaks(run_.audit(), kOrdered, "a model drove"));
+}
+
+TEST_F(Drivers, APersonWhoNeverTookTheRobot) {
+  run_.robot().takeovers.clear();
+  EXPECT_TRUE(breaks(run_.audit(), kOrdered, "persons:0 drove with no takeover"));
+}
+
+TEST_F(Drivers, APersonWhoHadHandedItBack) {
+  event(Event::kHandsBack).at = 4s;
+  EXPECT_TRUE(breaks(run_.audit(), kOrdered, "persons:0 drove with no takeover"));
+}
+
+TEST_F(Drivers, APersonWhosePicturesAreOld) {
+  rename_in_log([](log::Schedule& plan) { plan.set_captured_us(plan.captured_us() - 500'000); });
+  EXPECT_TRUE(breaks(run_.audit(), kFresh, "persons:0 drove by a picture that was over 500 ms"));
+}
+
 TEST_F(Drivers, ALogThatNamesAnotherPerson) {
   rename_in_log([](log::Schedule& plan) { plan.set_person("another"); });
   EXPECT_TRUE(breaks(run_.audit(), kLogged, "any that another gave"));

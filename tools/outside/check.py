@@ -51,6 +51,7 @@ from draw import draw, tenth
 from field import FLEETS, check_field
 from doctored_hubs import HUB_CASES
 from doctored_joins import JOIN_CASES
+from doctored_persons import PERSON_CASES
 from doctored_ramps import RAMP_CASES
 from doctored_sites import SITE_CASES
 from doctored_timeouts import TIMEOUT_CASES
@@ -69,6 +70,7 @@ SMALL = HERE / "scenarios/small.toml"
 DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
             HERE / "scenarios/hubs.toml": (HUB_CASES, "tugs:1"),
             HERE / "scenarios/joins.toml": (JOIN_CASES, "pickers:0"),
+            HERE / "scenarios/persons.toml": (PERSON_CASES, "pickers:7"),
             HERE / "scenarios/ramps.toml": (RAMP_CASES, "kept:0"),
             HERE / "scenarios/sites.toml": (SITE_CASES, "runners:0"),
             HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}

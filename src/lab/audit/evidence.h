@@ -66,7 +66,7 @@ void check_ticks(const Evidence& evidence, Verdict& verdict);
 void check_renewals(const Evidence& evidence, Verdict& verdict);
 
 // From a takeover's confirmation, nobody else drives until the robot is taken away or handed back.
-// It counts with P2.
+// That counts with P2. A person drives only under a takeover, and never on a longer lease.
 void check_drivers(const Evidence& evidence, Verdict& verdict);
 
 // P5: the log and the motors agree, and each command follows from the answer that the log credits.

@@ -16,6 +16,9 @@ namespace {
 
 constexpr Duration kFleetRecoversWithin = 2s;
 constexpr Duration kEachRecoversWithin = 5s;
+// A desk that has restarted must find its robot, take it again, and hand it back.
+constexpr Duration kHandedBackWithin = 8s;
+constexpr Duration kLastCommandIsOverAfter = 500ms;
 constexpr std::size_t kFinalSeconds = 5;
 constexpr double kLeastOfHealthyPace = 0.6;
 
@@ -52,8 +55,6 @@ Duration last_fault_ends(const lab::Scenario& scenario, const records::HostRecor
   for (const lab::Order& order : scenario.orders) {
     last = std::max(last, scenario.nodes[order.giver].start_at + order.lasts.value_or(0s));
   }
-  // A desk that has restarted must find its robot, take it again, and hand it back.
-  constexpr Duration kTimeToHandBack = 8s;
   for (const lab::PersonGroup& group : scenario.persons) {
     last = std::max(last, scenario.nodes[group.nodes.first].start_at + group.lasts.value_or(0s));
   }
@@ -61,7 +62,7 @@ Duration last_fault_ends(const lab::Scenario& scenario, const records::HostRecor
   for (const records::Life& life : host.lives) {
     if (life.event == records::Life::Event::kStarted) last = std::max(last, life.at);
   }
-  return scenario.persons.empty() ? last : last + kTimeToHandBack;
+  return last;
 }
 
 // How many robots the pool can keep going at once, if each needs a new plan whenever the least that
@@ -88,7 +89,7 @@ double robots_sustained(const lab::Scenario& scenario) {
   return robots;
 }
 
-// From the end of the last fault on.
+// From the end of the last fault on. The times leave out any wait for a person to hand it back.
 struct Robot {
   Duration first_driven = Duration::max();
   Duration wants_until{};
@@ -100,10 +101,17 @@ struct Robot {
   }
 
   Robot(const records::RobotRecords& records, Duration calm_from) {
+    const Duration excused = records.takeovers.empty()
+                                 ? 0s
+                                 : std::clamp<Duration>(records.takeovers.back().at +
+                                                            kLastCommandIsOverAfter - calm_from,
+                                                        0s, kHandedBackWithin);
+    calm_from += excused;
     std::optional<Duration> waits_from;
     for (const records::Motor& motor : records.motors) {
       const bool driven = motor.source == records::Source::kPlan && !motor.discarded;
-      if (driven && motor.at >= calm_from) first_driven = std::min(first_driven, motor.at);
+      if (driven && motor.at >= calm_from)
+        first_driven = std::min(first_driven, motor.at - excused);
       took_turns |= waits_from && motor.at > *waits_from + kEachRecoversWithin;
       if (driven || (waits_from && motor.trip == 0)) waits_from = motor.at;
     }
@@ -112,6 +120,7 @@ struct Robot {
       if (!trip.ended && trip.at <= std::max(calm_from, wants_until)) wants_until = Duration::max();
       if (trip.ended) wants_until = std::min(wants_until, trip.at);
     }
+    wants_until -= excused;
   }
 };
 
@@ -224,7 +233,8 @@ Result<double> final_fresh_share(const audit::Report& report, const audit::Run& 
 
 Result<Verdict> judge_recovery(const Trial& drawn, const std::filesystem::path& dir) {
   const lab::Scenario scenario = TRY(lab::parse_scenario(drawn.text()));
-  const Duration calm = last_fault_ends(scenario, {});
+  const Duration calm =
+      last_fault_ends(scenario, {}) + (scenario.persons.empty() ? 0s : kHandedBackWithin);
   const bool ends_too_soon = calm + kEachRecoversWithin > scenario.end();
   const Trial trial = ends_too_soon ? lasting(drawn, calm + 2 * kEachRecoversWithin) : drawn;
   Verdict verdict;
