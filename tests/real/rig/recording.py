@@ -75,6 +75,7 @@ class RecordingRobot:
         """The robot obeys them in turn:
 
         task TEXT, stop 0|1        as the library's calls
+        help [TEXT]                likewise, ask_for_help()
         sleep US, pause US         the orders wait; the whole process does
         aim PLACE TICK US SPEED    pause there, on the next such tick at that speed or more
         await US                   wait for that pause to strike, this long at most

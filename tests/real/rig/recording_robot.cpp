@@ -191,6 +191,7 @@ void obey(const std::string& line, leash::Robot& robot, Base& base) {
   std::string word;
   in >> word >> std::ws;
   if (std::string text; word == "task" && std::getline(in, text)) robot.set_task({text});
+  if (word == "help") robot.ask_for_help({std::istreambuf_iterator<char>(in), {}});
   if (word == "quick") base.quick_next = true;
   if (word == "fail") base.lose_next = true;
   Int number = 0;

@@ -7,6 +7,7 @@ import pytest
 from rig import get, isolate, now, wait_for
 from rig.office import Office
 from rig.orders import kill, serve, stand
+from rig.recording import RecordingRobot
 from rig.robot import Robot
 from rig.ros import RosRobot
 
@@ -110,6 +111,19 @@ def test_a_site_that_is_cut_off_is_named_and_its_robots_stay_in_the_queue(make_s
     assert wait_for(lambda: "unheard for" in whys(desk)["york/robot-1"], 30)
     assert [name.split("/")[0] for name in desk.mute_relays()] == ["york"]
     assert whys(desk)["leeds/robot-1"] == "asks for help: door shut"
+
+
+def test_a_cpp_program_can_ask_for_help_and_withdraw_that(site, leash):
+    serve(site)
+    site.issue("ana", "operator")
+    robot, desk = RecordingRobot(site), leash.Desk(site.folder / "ana.key", site.dialled)
+    robot.tell("task go", "help " + "door shut " * 20)
+    assert wait_for(lambda: whys(desk) == {robot.name: "asks for help: " + "door shut " * 12}, 30)
+    robot.reaches(500_000)
+    robot.tell("help")
+    assert wait_for(lambda: whys(desk) == {}, 30)
+    assert robot.exit() == 0
+    assert "asked for help: door shut" in site.leash("log", "show", robot.log).stdout
 
 
 def test_a_ros_node_can_ask_for_help(make_site, leash):
