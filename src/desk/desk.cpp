@@ -329,7 +329,8 @@ void Desk::begin(Instant now, Errand errand) {
 
 void Desk::conclude(Instant now) {
   const Errand errand = std::exchange(errand_, Errand::kNone);
-  next_reading_ = now + kBetweenReadings;
+  // Relays that have just started refuse a lift, and the robot stands meanwhile.
+  next_reading_ = now + (errand == Errand::kReturn ? kGazePeriod : kBetweenReadings);
   const std::vector<orders::Findings> all = messenger_.findings();
   for (const orders::Findings& site : all) {
     const auto names = std::views::keys(site.relays);
