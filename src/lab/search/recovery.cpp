@@ -89,6 +89,16 @@ double robots_sustained(const lab::Scenario& scenario) {
   return robots;
 }
 
+// A desk whose relays have restarted needs a handshake before its lift.
+Duration wait_for_person(const lab::Scenario& scenario, const records::RobotRecords& records,
+                         Duration calm_from) {
+  constexpr int kRoundTrips = 4;
+  if (records.takeovers.empty()) return 0s;
+  const Duration delay = std::ranges::max(scenario.persons, {}, &lab::PersonGroup::delay).delay;
+  const Duration over = std::max(calm_from, records.takeovers.back().at + kLastCommandIsOverAfter);
+  return std::min(over - calm_from + kRoundTrips * 2 * delay, kHandedBackWithin);
+}
+
 // From the end of the last fault on. The times leave out any wait for a person to hand it back.
 struct Robot {
   Duration first_driven = Duration::max();
@@ -100,12 +110,7 @@ struct Robot {
     return wants_until >= time && first_driven > time;
   }
 
-  Robot(const records::RobotRecords& records, Duration calm_from) {
-    const Duration excused = records.takeovers.empty()
-                                 ? 0s
-                                 : std::clamp<Duration>(records.takeovers.back().at +
-                                                            kLastCommandIsOverAfter - calm_from,
-                                                        0s, kHandedBackWithin);
+  Robot(const records::RobotRecords& records, Duration calm_from, Duration excused) {
     calm_from += excused;
     std::optional<Duration> waits_from;
     for (const records::Motor& motor : records.motors) {
@@ -139,7 +144,8 @@ struct Fared {
     const lab::Scenario& scenario = run.scenario();
     Fared fared{calm_from};
     for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
-      fared.robots.emplace_back(TRY(run.reader().read(scenario.nodes[robot].name)), calm_from);
+      const records::RobotRecords records = TRY(run.reader().read(scenario.nodes[robot].name));
+      fared.robots.emplace_back(records, calm_from, wait_for_person(scenario, records, calm_from));
       if (!may_stay_held(scenario, robot)) continue;
       fared.robots.back().wants_until = {};
       fared.robots.back().took_turns = false;
