@@ -74,6 +74,9 @@ The request goes by itself, since a relay answers it as the start of an order: w
 An id that nobody uses is a gap in its series, which every book then carries for good. So a desk that hangs up says that its id is unused, and the relay gives it to the next caller. A desk that crashes still leaves a gap of a few bytes.
 Any order voids all spare ids, since relays then pass theirs on. One trap: "an order with no id has gone nowhere" became false for a moment, so the desk copies the id as it sends the order.
 
+**A relay could deal one id twice.** If it missed the order that used its id, and did not hear the other relays, it dealt that id again, to the desk or to the next caller. The second order then passed for the first: of six holds, four stood.
+The desk's list of spent ids guarded only its own spares. Now a desk dials anew any relay that dealt an id and has not taken the order, since a new link has no id kept for it. That was shown in virtual time. With real processes it could not be made to happen.
+
 | round trip, ms | 0 | 250 | 350 | 400 | 430 |
 | --- | --- | --- | --- | --- | --- |
 | from the request until confirmed, ms, at first | 60 | 560 | 760 | 860 | 940 |
@@ -118,14 +121,16 @@ The other is that frames to far servers are paced until a short queue loses one 
 
 The others gain too, since less is lost and sent again. Making the picture wait was not worth its code. These are the means of seeds 11 to 16, with the others' metres in brackets. With nobody driving they make about 150.
 
-| what five robots share | at first | now |
-| --- | --- | --- |
-| a site's own line of 8 Mbit/s | 0.14 (139) | 0.90 (130) |
-| of 6 Mbit/s | 0.00 (20) | **0.16** (27) |
-| a customer's line of 8 Mbit/s to a hub | 1.00 (121) | 1.00 (146) |
-| of 4 Mbit/s | 0.79 (12) | 0.95 (19) |
-| a radio cell at 13 Mbit/s | 1.00 (125) | 1.00 (143) |
-| at 7 Mbit/s | 0.81 (37) | 1.00 (50) |
+| what five robots share | at first | now | the worst seed |
+| --- | --- | --- | --- |
+| a site's own line of 8 Mbit/s | 0.14 (139) | 0.97 (135) | 0.84 |
+| of 6 Mbit/s | 0.00 (20) | **0.20** (37) | 0.01 |
+| a customer's line of 8 Mbit/s to a hub | 1.00 (121) | 1.00 (144) | 1.00 |
+| of 4 Mbit/s | 0.79 (12) | 0.91 (32) | 0.67 |
+| a radio cell at 13 Mbit/s | 1.00 (125) | 1.00 (148) | 1.00 |
+| at 7 Mbit/s | 0.81 (37) | 1.00 (50) | 0.99 |
+
+The person asks for 0.5 m/s from beside the servers, and is counted for 40 s. Before hubs booked a customer's line, the person drove 0.95 at 4 Mbit/s and the others 19 m.
 
 **At 6 Mbit/s on a site's own line, the target is missed.** That queue holds 22 kB, which is less than one picture, so every message goes in parts. The line drops 20% of its bytes, and the relay's estimate of it climbs to 9 Mbit/s.
 The other robots lose over half of their metres there with no person at all. The estimate goes by delay, which a short queue hides. It should go by loss too.
@@ -143,7 +148,10 @@ So a desk names such robots to every relay, one that steers it answers, and the 
 ## Small things
 
 - **`base_overran` in a rescue** had nothing to do with the second jam, as was first guessed. The example's body showed it: a robot that meets the pane aslant is swung square to it at 1.3 rad/s for 0.3 s, with no turn commanded.
-  A turn now only halts the robot if it began while the robot was told to keep its speed, and had lost a quarter of it. One that lasts 0.4 s into the stop still latches. The cost: a base with one dead motor now gets three short tries.
+  For a while such a turn only halted the robot, if it began while the robot was told to keep its speed, and had lost a quarter of it. That was taken back, since one wheel of the swung robot all but stands, exactly as with a dead motor.
+  On a bench with a track of 0.44 m, at 0.6 m/s for 18 s, a dead motor latched the fault after 0.05 m and 0.2 rad. With the excuse it never latched, was tried five times more, and went 0.32 m and 1.4 rad. So did a weak and a reversed motor.
+  Three jams end that for a model, but not for a person, and a new task starts the count anew. Swapped wheels, both reversed, a runaway turn and failed brakes latched either way.
+  Without the excuse, the example's rescue succeeded in three runs of three. After an aslant hit, a person clears the fault with an order.
 - **Spinning wheels** count for 2 m, in place of 10 s. A sound localiser may show no move for that far. Holding metres back until the position moves would be exact, but would bring them in lumps, and rates above the top speed.
 
 ## As real processes
@@ -151,6 +159,16 @@ So a desk names such robots to every relay, one that steers it answers, and the 
 As real processes on one machine, taking over and handing back each took about 50 ms, and a whole `leash look` 40 ms. A second look at once took 500 ms, since the robot still awaited the first desk's receipt. It now waits only for desks that the picture was sent to.
 
 Robots and relays of 505061d9 were mixed in as real processes. An old robot could be neither seen nor taken. A robot stood once both relays were old, and once it was itself put back, and in both cases the order outlasted that. The old `leash log` refused format 4.
+
+## A trial from outside
+
+A tester who had written none of this freed a robot from the page by the manual, at a site's own relays and at hubs. Then came seven runs of four to seven minutes, with two to four relays or hubs, two robots and three desks, each in a network namespace.
+The desks took, took away, abandoned and handed back at random, and drove by pictures of any age. Each command's speeds named its desk and its picture. Meanwhile nodes were killed, wiped, paused, split and cut off one way, and holds came and went.
+There were 687 faults, 478 confirmed takeovers and 110 holds. Of 55,000 ticks that persons drove, none began over 0.49 s after its picture, ran under another's takeover or a hold, or was logged under another name.
+
+The judges were too kind. One person's taking a robot away excused every other person, and nobody asked whether a driver had a takeover at all. The search gave every robot 8 s more to recover if the fleet had a person.
+With that wait limited to the robot that is being handed back, a hand-back that met restarting relays showed as 3 s of standing. The desk had waited a second after each refusal, and now waits 0.2 s.
+One more of 700 seeds was late, by the handshake of a desk 480 ms away, so the judge allows four of the desk's round trips.
 
 ## What is left
 
