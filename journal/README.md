@@ -212,6 +212,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [A hub's cost when lines space packets out](hub-cost.md) | current |
 | [A relay with far too many robots](overload.md) | current |
+| [A robot's links in an estate of several zones](zones.md) | current |
 | [Cells](cells.md) | current |
 | [Failover and overload](failover.md) | current, but its answer to overload is replaced by [overload.md](overload.md) |
 | [One cluster of 10,000 robots](scale.md) | current, but spreading robots over all relays is replaced by [cells.md](cells.md) |

@@ -72,7 +72,7 @@ Now it dials all at once, and ranks the zone of the first to answer above the ot
 
 - The last row's loss was not traced. Each zone now plans for every customer that can reach it, which changes the shares of a short pool.
 - With a zone cut off, on seed 811, the fleet kept 78% of its pace and waited up to 16 s, against 70% and 27 s. A robot still has no standby in another zone.
-- The home is chosen once, so a lost handshake can leave a robot in a further zone until it restarts.
+- The home is chosen once, so a lost handshake can leave a robot in a further zone until it restarts. [Both have since been mended](zones.md).
 - The whole estate ran for 12 s with no broken promise, in 7 minutes of one core. All 45 of its hubs steered.
 - As real processes, 75 robots drove 5.35 and 5.41 m a server-second, and 4.88 on a run with stalls, against 5.28 and 5.39 with one keyring. The twentieth needs eight cores.
   It kept every promise in three runs, and drove 7.99 m in the one that had them.
