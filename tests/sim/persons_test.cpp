@@ -204,9 +204,13 @@ TEST(Persons, WaitForOneAnotherUnlessTheyTakeTheRobotAway) {
 TEST(Persons, WhoTakeARobotAtOnceLeaveItStandingUntilOneTakesItFromTheOther) {
   const Rescue run(rescue(person("ana", "at_s = 5\ndelay_ms = 20") +
                           person("bob", "at_s = 5\nfor_s = 10\nv = 0.1\ndelay_ms = 20")));
-  // Bob takes it in order to hand it back, and Ana, who still wants it, then takes it anew. She is
-  // quicker than the model's first plan.
-  EXPECT_THAT(run.drivers(), ElementsAre("", "bob:0", "ana:0"));
+  // Bob takes it in order to hand it back, and Ana, who still wants it, then takes it anew. The
+  // model's first plan races her, and may drive only between those two moments.
+  EXPECT_THAT(run.drivers(), testing::AnyOf(ElementsAre("", "bob:0", "ana:0"),
+                                            ElementsAre("", "bob:0", "", "ana:0")));
+  const Duration returned = run.first(Event::kHandsBack);
+  EXPECT_LE(run.mean_m_s(15s, returned), 0.1);
+  EXPECT_NEAR(run.mean_m_s(returned + 1s, returned + 2s), -0.3, 0.005);
   EXPECT_EQ(run.mean_m_s(7s, 15s), 0);
   EXPECT_GT(run.first(Event::kHandsBack), run.first(Event::kTakesFromOthers));
   EXPECT_NEAR(run.mean_m_s(17s, 30s), -0.3, 0.005);
