@@ -115,22 +115,37 @@ The other is that frames to far servers are paced until a short queue loses one 
 | twice that, only in spacing the frames | 0.73 | 126 |
 | the same, and the picture waits for a clear line | 0.80 | 130 |
 | twice, also as standing load | 0.85 | 128 |
-| **three times** | **0.96** | **140** |
+| three times | 0.96 | 140 |
 | three times, and the picture waits | 0.98 | 137 |
 | four times | 1.00 | 135 |
 
-The others gain too, since less is lost and sent again. Making the picture wait was not worth its code. These are the means of seeds 11 to 16, with the others' metres in brackets. With nobody driving they make about 150.
+The others gain too, since less is lost and sent again. Making the picture wait was not worth its code.
+
+Eight seeds were too few. A run either drives nearly all that is asked, or falls to about 1.5 pictures a second and stays there, and any change of packets draws that anew. Seeds 11 to 16 gave 0.90, 0.97 and 0.84 on three builds.
+So it was measured again, after hubs had come to book their customers' lines. Each cell has the share, the runs under 0.8, and the others' metres.
+
+| a picture is booked as | seeds 21 to 44 | seeds 51 to 82 |
+| --- | --- | --- |
+| three times its size | 0.74, 9 of 24, 126 | 0.83, 9 of 32, 130 |
+| four times | 0.74, 9, 123 | |
+| five times | 0.79, 6, 118 | |
+| **six times** | **0.86, 3, 113** | **0.93, 3, 111** |
+| eight times | | 0.92, 3, 81 |
+
+**So one run in ten still starves at 8 Mbit/s.** A larger booking only makes that rarer, and the cause was not traced. A customer's line is booked apart, and this factor does not touch it.
+
+Below are the means, with the others' metres in brackets. With nobody driving they make about 150. "At first" is of seeds 11 to 16. "Now" is of seeds 51 to 66, or to 82 in the first row, and 11 to 16 for the cells.
 
 | what five robots share | at first | now | the worst seed |
 | --- | --- | --- | --- |
-| a site's own line of 8 Mbit/s | 0.14 (139) | 0.97 (135) | 0.84 |
-| of 6 Mbit/s | 0.00 (20) | **0.20** (37) | 0.01 |
-| a customer's line of 8 Mbit/s to a hub | 1.00 (121) | 1.00 (144) | 1.00 |
-| of 4 Mbit/s | 0.79 (12) | 0.91 (32) | 0.67 |
+| a site's own line of 8 Mbit/s | 0.14 (139) | 0.93 (111) | 0.05 |
+| of 6 Mbit/s | 0.00 (20) | **0.34** (31) | 0.00 |
+| a customer's line of 8 Mbit/s to a hub | 1.00 (121) | 1.00 (142) | 1.00 |
+| of 4 Mbit/s | 0.79 (12) | 0.93 (31) | 0.80 |
 | a radio cell at 13 Mbit/s | 1.00 (125) | 1.00 (148) | 1.00 |
 | at 7 Mbit/s | 0.81 (37) | 1.00 (50) | 0.99 |
 
-The person asks for 0.5 m/s from beside the servers, and is counted for 40 s. Before hubs booked a customer's line, the person drove 0.95 at 4 Mbit/s and the others 19 m.
+The person asks for 0.5 m/s from beside the servers, and is counted for 40 s. Before hubs booked a customer's line, the person drove 0.95 at 4 Mbit/s and the others 19 m, on seeds 11 to 16.
 
 **At 6 Mbit/s on a site's own line, the target is missed.** That queue holds 22 kB, which is less than one picture, so every message goes in parts. The line drops 20% of its bytes, and the relay's estimate of it climbs to 9 Mbit/s.
 The other robots lose over half of their metres there with no person at all. The estimate goes by delay, which a short queue hides. It should go by loss too.
@@ -172,7 +187,7 @@ One more of 700 seeds was late, by the handshake of a desk 480 ms away, so the j
 
 ## What is left
 
-1. A site's own line whose queue is shorter than a picture, as above.
+1. A site's own line whose queue is shorter than a picture, or hardly longer, as above.
 2. A desk on the site's own network does not cross the line, and is booked on it all the same.
 3. A desk with a key for a whole region reads every site each second while it has no robot. That was tried with only two sites.
 4. Only the main camera is shown.

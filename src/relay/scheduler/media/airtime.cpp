@@ -76,9 +76,9 @@ constexpr double kLeftForRetries = 0.3;
 constexpr double kBookedOfUnnamed = 0.85;
 constexpr double kLeastShare = 0.02;
 constexpr double kPicturesFadeS = 1;
-// A picture takes three times its size of the line. Frames are paced until a short queue drops
+// A picture takes six times its size of the line. Frames are paced until a short queue drops
 // some, and a picture that meets them is lost with them (journal/takeover.md).
-constexpr double kPictureMbitForAByte = 3 * 8e-6;
+constexpr double kPictureMbitForAByte = 6 * 8e-6;
 constexpr int kSweepsInLacking = 30;
 
 // Of a request. The goal image crosses the radio once, and the line each time.
