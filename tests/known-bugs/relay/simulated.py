@@ -13,7 +13,8 @@ def reports(scenario, seeds, relays=1):
     for seed in seeds:
         with tempfile.TemporaryDirectory(prefix="leash-relay-") as folder:
             file, out = Path(folder, "fleet.toml"), Path(folder, "out")
-            file.write_text(f"seed = {seed}\nrelays.count = {relays}\n{scenario}")
+            count = "" if "places =" in scenario else f"relays.count = {relays}\n"
+            file.write_text(f"seed = {seed}\n{count}{scenario}")
             subprocess.run([LEASH, "sim", file, "--out", out], check=True,
                            stdout=subprocess.DEVNULL)
             yield json.loads((out / "report.json").read_text())
