@@ -153,6 +153,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [One Path for each link](one-path.md) | current |
 | [Parity against none](parity.md) | current |
 | [Reordering and light loss on the way to far servers](reordering.md) | current |
+| [Sending again what was lost](sending-again.md) | current |
 | [Smaller packets, and roaming](packets.md) | current |
 | [Stale translations, dropped marks and cut buffers](hostile-middles.md) | current |
 | [The transport](transport.md) | current |
