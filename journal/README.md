@@ -23,6 +23,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [A known row in every batch](known-row.md) | current |
 | [Checked batches](checked-batches.md) | current |
+| [What a GPU's restart costs](restarts.md) | current |
 | [Batches of a model that names its loads](named-loads.md) | replaced by [checked-batches.md](checked-batches.md) |
 
 ## Blame

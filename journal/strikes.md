@@ -44,3 +44,12 @@ The last pod has no third GPU, so it loses the two hangs whole. In virtual time,
 
 Only a relay knows a robot's limits, and only a pod knows which GPU made a plan. So the relay reports the request, and the pod sets aside a GPU with a third of its last plans reported, if another has few.
 With one such GPU of five, jolts fell to 0.03 a metre, from over 0.1. A relay that lies needs a third of a GPU's rows for this, and costs the pod one GPU.
+
+## Not in the product
+
+[A patch](paths/shared-gpu.patch) holds two changes, on which a third of the simulated suites had yet to run.
+
+- **Every hung call counts as an outage.** Today a hang is left out once its robot has driven on. So a model with a heavy tail seems sound, and the search's `recovery` seed 203 bars an innocent robot for two slow calls in a row.
+- **Servers that share one GPU** slow each other until every call is late, and their probes keep it so. The patch rests all but one server for a call, and for longer if that twice ends a jam.
+  With real processes on a loaded host, the fleet then drove 0.91 m/s against 1.12 on one server, where it drives 0.00 today. In virtual time, 24 runs of 3 to 12 servers kept 73 to 95%.
+  Servers can also settle where they are slow but in time, at a quarter to a third of the pace. The patch does not find that.
