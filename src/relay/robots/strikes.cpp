@@ -62,23 +62,25 @@ void Strikes::review(Instant now, Pool& pool) {
       tests_from_ = std::max(tests_from_, call->tests_from);
     }
     if (runs && job->ran > std::max(kLeastHang, kHangs * call->usual))
-      strike(now, *server, *call, pool, /*may_bar=*/now - kHangsGoOnFor > cleared_);
+      strike(now, *server, *call, pool, /*has_hung=*/true);
     call = runs || (job != jobs.end() && now < job->useless) ? call + 1 : calls_.erase(call);
   }
   suspect_since_ = strikes_ > 0 ? std::min(runs_long, struck_) : runs_long;
   if (!is_suspect()) held_since_ = kNever;
-  is_only_robot_ = pool.outages.robots_at_work < 2;
+  is_only_robot_ = pool.robots_at_work < 2;
   is_barred_ = now < barred_until_;
 }
 
-void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bool may_bar) {
+void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bool has_hung) {
   if (std::exchange(call.has_struck, true)) return;
-  if (!call.of_suspect) pool.outages.add(now, server.struck);
+  Outages& outages = has_hung ? pool.hangs : pool.crashes;
+  if (!call.of_suspect) outages.add(now, server.struck);
+  const bool may_bar = !has_hung || now - kHangsGoOnFor > cleared_;
   // A pod keeps suspects apart itself.
   const bool was_alone = server.gpus() > 0 || server.suspect_called == call.sent;
   strikes_ = std::min(strikes_ + 1, kMostStrikes);
   if (may_bar && strikes_ > 1 && call.is_test && was_alone && now >= barred_until_ &&
-      !pool.outages.are_common(now, pool.slots({}))) {
+      !outages.are_common(now, pool.slots({}))) {
     bars_ = std::min(bars_ + 1, kMostBars);
     barred_until_ = now + bar_of(bars_);
     is_barred_ = true;
@@ -141,10 +143,12 @@ void Strikes::on_answer(Instant now, ServerLink& server, const Job& job, const w
     return one.server == server.channel.link() && one.request == job.request;
   });
   if (call == calls_.end()) {
-    if (job.ran > kLeastHang) cleared_ = now;
-    return;
+    // Most hangs end thus, after the robot's next frame has been answered.
+    if (job.ran <= kLeastHang) return;
+    cleared_ = now;
+    return pool.hangs.add(now, server.struck);
   }
-  if (answer.model_lost()) strike(now, server, *call, pool, /*may_bar=*/true);
+  if (answer.model_lost()) strike(now, server, *call, pool, /*has_hung=*/false);
   if (call->is_test && call->has_struck && !answer.model_lost()) {
     const Duration hung = std::min(now - call->sent, kFirstBar);
     barred_until_ = std::min(barred_until_, now + bar_of(bars_, kFirstBarInHangs * hung));

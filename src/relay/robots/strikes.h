@@ -57,7 +57,7 @@ class Strikes {
 
   [[nodiscard]] bool could_test(Instant now, const ServerLink& server) const;
   [[nodiscard]] bool has_waited(Instant now, const ServerLink& server) const;
-  void strike(Instant now, ServerLink& server, Call& call, Pool& pool, bool may_bar);
+  void strike(Instant now, ServerLink& server, Call& call, Pool& pool, bool has_hung);
 
   std::vector<Call> calls_;  // Since the last that was answered in time.
   int strikes_ = 0;          // Likewise.

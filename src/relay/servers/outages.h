@@ -1,5 +1,5 @@
-// How often calls have lately hung, or lost their models. While that is common, any robot may meet
-// it twice in a row.
+// How often calls have lately failed in one way: hung, or lost their models. While that is common,
+// any robot may meet it twice in a row.
 #pragma once
 
 #include <cmath>
@@ -20,8 +20,6 @@ class Outages {
   [[nodiscard]] bool are_common(Instant now, int slots) const {
     return count(now) > kFew + kFewForEachSlot * slots;
   }
-
-  int robots_at_work = 0;  // Only another robot's answer can show that a GPU is well.
 
  private:
   static constexpr Duration kOneOutage = 500ms;  // It fails all the calls that are under way.
