@@ -116,7 +116,88 @@ Every robot moves, at 8 or 16 sites, on 22 GPUs in three pods, for 15 s, on an e
 | the limit on denser strides | 0.958; 0.26 | 10.8; 0.39 | 11.9; 2.6 |
 | the lower threshold of a smooth ride | 0.964; 0.21 | 10.7; 0.45 | 11.9; 2.6 |
 
-Several rules show nothing here. The bound on the queue and the due times by speed each gained 2 to 4% on `batching`. The relay's patience showed no gain anywhere, and is the first to try deleting.
+That fleet was too small to show some rules. The next table has 24 small sites in two pods, as means of two seeds. Differences under 0.1 m are noise.
+
+| taken out | 25 GPUs: fresh; jolts | 20 GPUs: metres; jolts | verdict |
+| --- | --- | --- | --- |
+| nothing | 0.974; 0.12 | 10.96; 0.31 | |
+| due times by speed, and the backoff after refusals | | 10.97; 0.31 | gone |
+| those, and the bound on the queue | | 11.07; 0.30 | gone |
+| those, and the relay's patience | 0.976; 0.12 | **10.71**; 0.32 | It stays. We had guessed that it would be the first to go. |
+
+The backoff also did harm. It grew to exactly a robot's stride, so a refused robot could meet the same crowd each time.
+
+## How long a row waits
+
+A late row waited for 40% of a call, and relays planned on 9 ms of waiting, or 20 on a rough ride. Those figures suited eight GPUs of pi0.5, and two fleets lost by them.
+
+- **A 350 ms model at expiry 500** drives for about 110 ms on each plan. Its rows waited for up to 80 ms, and each millisecond came out of the plan.
+- **A pod of two GPUs** starts a call every 65 ms. Its rows gave up before a GPU could come, while the GPUs were 70% busy.
+
+Both waits now follow from the time between a pod's calls, which is (rows - 1) / rows × call / slots. That gives 8 ms for eight GPUs of pi0.5, 20 for `batching`, and nothing for single rows.
+A late row waits that long, and then for 9% of the time that its plan would drive. These are means of two to six seeds, which the rule was tuned on.
+
+| | twelve sites on the slow model | the pod of two |
+| --- | --- | --- |
+| lone GPUs | 0.120 | 4.55 |
+| the old waits | 0.085 | 4.33 |
+| a shorter patience, by itself | 0.100 | |
+| a longer patience, by itself | | 4.62 |
+| the relay's planned wait, by itself | 0.090 | 4.43 |
+| both | 0.116 | 4.63 |
+
+The cost is the slow model's ride. It stops 450 times in 100 m on pods and 130 times on lone GPUs, though it has a plan for a third longer.
+
+## Small sites in a short pool
+
+On 40 GPUs, a third of the sites made most of the jolts. A site of eleven robots sees its share swing as they start and stop, and took each dip for a reason to ride roughly.
+One lower threshold for all gave 10.84 m at 0.38 jolts, against 11.10 at 0.74. But the tenth on 45 GPUs then drove 10.97 m, and lone GPUs 11.07.
+So the threshold falls with the root of a relay's number of robots, and not at all for a relay that has its pods to itself. The cost is 2% of the metres on 40 GPUs, and the worst site's fresh share, which fell from 0.70 to 0.60.
+
+## Homes and distance
+
+In the estate, hubs sent 63% of their frames to other zones, and half of all calls came on every third frame. A robot drifts so slowly that its first draw decides, and that went by the fourth root of what a pod gives it.
+It now goes by the plain ratio. On two seeds that took the fresh share from 0.950 to 0.958, and the jolts from 0.27 to 0.23. One site on 22 GPUs did not change.
+Favouring short paths outright gained the estate as much. But it left a cloud's pod idle, and one site then had 0.968 and 0.23 jolts.
+
+## Why one rough site loses
+
+`batching` still loses more than 2% in pods of 7 and 8. These runs have no tail, and one seed.
+
+| | metres | from capture to model, ms |
+| --- | --- | --- |
+| lone GPUs, at 10 rows | 13.82 | 56 |
+| the same, without the relay's choice of [the most urgent frames](urgency.md) | 13.35 | 55 |
+| one pod of 15 | 13.63 | 63 |
+| pods of 7 and 8 | 13.12 | 67 |
+| the best of 40 variants of those | 13.29 | 60 |
+
+Every call there comes just in time, so a millisecond of waiting costs 0.4%. Two queues have half the departures of one, which costs 4%. The relay also chooses which robots skip a frame, and has the next frame at hand.
+A pod can only send a row back. [The variants](paths/pod-waits.patch) had the relay rank its rows for the pod, served late rows newest first, gave up sooner, and gathered for longer or not at all. Each traded waits for half-empty batches.
+Whole slots with batches would close the gap. They would give up the smooth ride and the far pools that pods were built for, or need a switch between the two under load.
+
+## What a lie gains
+
+Eight sites, each planned at 2 slots, share 16 GPUs in four pods. Seven have 22 robots, and the liar 100. [The patch](paths/pod-lies-and-old-rules.patch) makes it lie. These are metres in 15 s, on one seed.
+
+| the relay | its site | the other sites |
+| --- | --- | --- |
+| is honest | 559 | 2,296 |
+| calls every frame urgent | 528 | 2,295 |
+| books 115% of its credit; 300% | 556; 536 | 2,295; 2,296 |
+| asks for 100 times what it needs | 561 | 2,301 |
+| **also hides its other pods** | **1,056** | **1,681** |
+| the same, if pods go by plans alone for 90% of what sites want; for all of it | 749; 603 | 2,124; 2,245 |
+
+So only the last lie pays for a site that is over its plan. A site of 24 that was within its plan gained 8% by any lie about amounts, since all of its robots then drove.
+No pod can tell that liar from an honest site whose robots are pinned to that pod, or which hears no other. Going by plans alone would give such a site one pod's part of its plan whenever the pool is short.
+So each pod still gives the first half of what sites want of their plans by the keys alone, and that is the bound. A way on, not built: count a pinned site's unmet ask in its pod's load, so that other robots leave.
+
+## Idle GPUs with real processes
+
+`bench/gpu/pod 70 --gpus 4` ran once, with all processes on four cores of a loaded host, so this is only indicative. The GPUs idled for 4.9% of the time, and the aim is 3%.
+The median gap between calls was 1.3 ms, or 1.6%, of which unpacking the request is 0.3 ms. A quarter of the gaps were over 4.6 ms. The same fleet idles for 2.8% in the simulator, where a queued call has no gap at all.
+So over half is likely the batcher's own waiting for a batch to fill. Without that waiting, `batching` was 3% busier and drove 4% less far. Nothing was changed.
 
 ## Where the GPUs' time goes
 
@@ -144,10 +225,23 @@ The pool is within 9% of its limit. The largest loss left is the known row, whic
 - **Sending alone every robot of an unanswered batch** cost `batching` 8%. Most such batches are withheld by the proof, at no robot's fault.
 - **Counting no rejection against a GPU** let one that rejects every frame take 63% of its pod's metres.
 - **Rationing retries by credit** left a pod's only robot standing, since a robot that cannot be served asks for none. Retries now go by the pod's load.
-- **A lie about other pods cannot be caught.** Dividing each pod by plans alone would end that gain, but would starve pinned robots, and sites that hear few pods.
 
 ## Loops and constants
 
-The aim was fewer of both, and was missed. The scheduler had 215 named constants and has 224. The relay's timing and servers had 106 and have 113, and `server/pod` adds 29.
-To about 35 feedback loops, pods add four: the governor, homes, setting GPUs aside, and suspects. Nothing could be deleted, since lone GPUs and whole slots remain.
+The aim was fewer of both, and was missed. The scheduler had 215 named constants at 505061d9. Pods took that to 224, and `server/pod` adds 29. The changes above remove eight constants and add two, and remove one loop.
+To about 35 feedback loops, pods add four: the governor, homes, setting GPUs aside, and suspects.
 A fleet on credit uses none of seven: the correction of fill, gathering and ranking at the relay, sending ahead, spare slots, the dice within a site, the pleas between sites, and the relay's timing of servers.
+
+Those stay while lone GPUs do. [We took out 24 of the older rules](paths/pod-lies-and-old-rules.patch) together, and 22 tests failed. Nine that a short list of those tests did not miss were then looked at one by one:
+
+| taken out | loss |
+| --- | --- |
+| the bonus for a load's first batches | 27 and 33% on two of the drawn warehouses |
+| keeping a batch's size until another is 2% better | 8 and 2% on the same |
+| denser strides in a short pool of few slots | 1 to 4% on each of four |
+| ending a turn early once its robot has lost speed | up to 4% |
+| avoiding a doubted server, with the first place for a robot that never finds a slot | up to 3% |
+| judging a size by a whole turn | none on four, but [5% on another](urgency.md) |
+| leaving useless tiers out of the load; allowing for batches that cannot fill | not run. Each has its own fleet, which its commit describes. |
+
+So none of them went.
