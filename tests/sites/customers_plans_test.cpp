@@ -12,16 +12,16 @@ constexpr int kOthers = 6;
 // Six shops of six robots, and the customer "big", on a pod in each of two zones. `robots` are the
 // keys of big's groups.
 std::string estate_with(const std::vector<std::string>& robots, int gpus_a_zone = 3,
-                        std::string_view faults = "") {
+                        std::string_view faults = "", int zones_apart_ms = 6) {
   std::string text = fmt::format(R"(
     warmup_s = 10
     duration_s = 12
     faults = [{}]
     [[paths]]
     between = ["za", "zb"]
-    round_trip_ms = 6
+    round_trip_ms = {}
   )",
-                                 faults);
+                                 faults, zones_apart_ms);
   for (const std::string_view zone : {"za", "zb"}) {
     text += fmt::format(R"(
       [[places]]
@@ -88,6 +88,23 @@ TEST(CustomersPlans, RobotsThatNeedFourTimesTheCallsCostOthersLittle) {
 TEST(CustomersPlans, ACustomerBeyondItsPlanLosesNothingWhileThePoolHasRoom) {
   const Simulated run(estate_with({"count = 40\nweight = 0.1"}, 6));
   EXPECT_GT(run.report.places.at("big").metres, 0.95 * 40 * 12);
+}
+
+TEST(Homes, MostFramesStayInTheZoneOfTheirHub) {
+  const Simulated run(estate_with({"count = 1"}, 4, "", 18));
+  double calls = 0;
+  double near = 0;
+  const records::Reader records = run.records();
+  for (int shop = 0; shop < kOthers; ++shop) {
+    for (int robot = 0; robot < 6; ++robot) {
+      const records::RobotRecords own = records.read(fmt::format("c{}-0:{}", shop, robot)).value();
+      for (const records::Answer& answer : own.answers) {
+        ++calls;
+        near += answer.server.starts_with(shop % 2 == 0 ? "za" : "zb") ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(near / calls, 0.65);
 }
 
 }  // namespace

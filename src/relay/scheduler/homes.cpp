@@ -13,6 +13,8 @@ constexpr double kLightLoad = 0.6;
 // All relays' robots choose at once, by loads that are some calls old. With twice these, loads
 // swing.
 constexpr double kChoosiness = 4;
+// A turn starts at the nearest pods, unless they cost this much more than another.
+constexpr double kWorthOfNearest = 1.06;
 constexpr double kChanceOfMove = 0.1;  // At each call, times the share of the price that it saves.
 
 bool can_house(const RobotLink& robot, const Tier& tier, const Pool& pool) {
@@ -25,12 +27,13 @@ double price_of(const ServerLink& pod, const RobotLink& robot) {
          robot.prospect.on(pod.tier->id)->yield();
 }
 
-// By chance, and mostly a cheap one.
-ServerLink* draw_pod(Instant now, const RobotLink& robot, Pool& pool, Random& random) {
+// By chance, and mostly a cheap one. With `only`, one of that tier.
+ServerLink* draw_pod(Instant now, const RobotLink& robot, Pool& pool, Random& random,
+                     const Tier* only = nullptr) {
   ServerLink* drawn = nullptr;
   double total = 0;
   for (const Tier& tier : pool.tiers()) {
-    if (!can_house(robot, tier, pool)) continue;
+    if (!can_house(robot, tier, pool) || (only != nullptr && &tier != only)) continue;
     for (ServerLink* pod : tier.members()) {
       if (!pod->serving(now)) continue;
       const double odds = pod->slots() * std::pow(price_of(*pod, robot), -kChoosiness);
@@ -39,6 +42,20 @@ ServerLink* draw_pod(Instant now, const RobotLink& robot, Pool& pool, Random& ra
     }
   }
   return drawn;
+}
+
+// A farther pod that gives the same stride has the same price, and yet leaves each plan less slack.
+ServerLink* first_home(Instant now, const RobotLink& robot, Pool& pool, Random& random) {
+  ServerLink* any = draw_pod(now, robot, pool, random);
+  if (any == nullptr) return nullptr;
+  const Tier* nearest = any->tier;
+  for (const Tier& tier : pool.tiers()) {
+    if (can_house(robot, tier, pool) && tier.path_s() < nearest->path_s()) nearest = &tier;
+  }
+  if (nearest == any->tier) return any;
+  ServerLink* near = draw_pod(now, robot, pool, random, nearest);
+  return near != nullptr && price_of(*near, robot) < kWorthOfNearest * price_of(*any, robot) ? near
+                                                                                             : any;
 }
 
 }  // namespace
@@ -58,7 +75,7 @@ const ServerLink* home_of(const RobotLink& robot, const Pool& pool) {
 
 ServerLink* find_home(Instant now, RobotLink& robot, Pool& pool, Random& random) {
   const ServerLink* home = home_of(robot, pool);
-  if (home == nullptr || !home->serving(now)) home = draw_pod(now, robot, pool, random);
+  if (home == nullptr || !home->serving(now)) home = first_home(now, robot, pool, random);
   robot.turn->home = home != nullptr ? home->channel.link() : LinkId{};
   return pool.find(robot.turn->home);
 }

@@ -15,8 +15,9 @@ namespace {
 constexpr double kLongestTurn = 0.47;
 // By which a wait aims to be short of the limit.
 constexpr double kLeadS = 0.3;
-// Of the longest wait. A customer's line holds so few turns that each slow one delays all the rest.
-constexpr double kWaitOnALine = 0.5;
+// Of the longest wait. A customer's line or cell holds so few turns that each slow one delays all
+// the rest.
+constexpr double kWaitForAir = 0.5;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 // Pinned robots have their servers to themselves if whole turns there give them less than this much
@@ -128,7 +129,8 @@ Rhythm Shares::rhythm(const RobotLink& robot) const {
   const Prospect& prospect = robot.prospect;
   const double duty =
       std::clamp(std::min(duty_by_slots(robot), robot.air.duty), kLeastDuty, 1 - kLeastDuty);
-  const double aim_s = max_wait_s_ * (robot.air.on_line ? kWaitOnALine : 1);
+  const bool shares_air = robot.air.on_line || (robot.air.rationed && !robot.site.empty());
+  const double aim_s = max_wait_s_ * (shares_air ? kWaitForAir : 1);
   const double longest_gap_s = aim_s - prospect.call_s - prospect.metre_s - kLeadS;
   const auto earned_by = [&](double part, double heft) {
     const double longest_s = std::max(kLongestTurn * heft, part) * max_wait_s_;

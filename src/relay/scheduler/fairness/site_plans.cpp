@@ -19,6 +19,7 @@ constexpr double kCreditOpenToAll = 0.55;
 constexpr double kCostOfStarts = 0.2;
 // Slow cameras or long paths make robots dearer than most. A plan pays for so many more of those.
 constexpr double kRobotsForDearness = 2;
+constexpr double kMostDearness = 2;
 constexpr double kFewestOthers = 0.5;
 
 struct SiteWants {
@@ -81,9 +82,14 @@ void keep_sites_to_plans(Instant now, Fleet& fleet, const Pool& pool) {
   std::vector<SiteWants*> beyond;
   for (SiteWants& site : std::views::values(sites)) {
     site.site->slots = Resource();
-    // Weights count only within a site.
+    // Weights count only within a site. A dear robot weighs more, or it alone would stand in a pool
+    // that is a little short.
     const double weight = std::min(site.plan, static_cast<double>(site.wants.size()));
-    for (const Want& want : site.wants) want.robot->air.heft = weight / site.weight;
+    for (const Want& want : site.wants) {
+      const double dearness = want.robot->prospect.need * all_robots / all_slots;
+      want.robot->air.heft =
+          std::clamp(dearness, 1 / kMostDearness, kMostDearness) * weight / site.weight;
+    }
     site.allowed = site.plan < site.robots ? site.slots * site.plan / site.robots : site.slots;
     // A customer's own robots must not set the price of its plan.
     if (const double others = all_robots - site.robots; others > kFewestOthers) {
