@@ -187,6 +187,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [A contested slot goes to the robots that would lose most](urgency.md) | current |
 | [A smooth ride on a pool that is a little short](ride.md) | current |
+| [Booking a customer's line](customers-lines.md) | current |
 | [Counting turns, in place of a price](counting.md) | current |
 | [Fuller pools, and fewer restarts](fuller-pools.md) | current |
 | [Keeping customers to their plans](customers-plans.md) | current |
