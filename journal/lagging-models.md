@@ -86,4 +86,6 @@ Sound models keep the same share of useful calls, by the same test. The last row
 
 Once pods' robots no longer backed off after a failed call, the control of the open bug's script failed in three runs of three: about 980 wrong ticks in 20 s, with no false alarm. The first jump was
 repeated, differed, and emptied the reserve. That robot then asked again before any other. A lag gave it the answer to its own last frame, the repeat agreed, and the doubt was gone.
-Now such an agreement counts for nothing, while the model has served another robot within 32 calls. A lone robot is as before, and so is the share of useful calls that the test demands.
+Now such an agreement counts for nothing, and the doubt waits for another robot's call. A model that serves one robot alone is as before.
+
+The first fix let the doubt go after 32 calls of that one robot. A pod can give a GPU one robot for that long, and 2 runs of 44 then still had about 240 wrong ticks. Now only the repeats stop there.

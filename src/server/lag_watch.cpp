@@ -177,7 +177,7 @@ void LagWatch::end_call(Instant now, CallId id, Call call, ModelOutputs outputs)
     if (row.answer.plan.empty() || row.robot.first.empty()) continue;
     if (row.frame && has_joined_ && !call.is_cancelled) {
       row.has_jumped = looks_like_anothers(row);
-      const bool is_suspect = doubt_ > 0 || row.has_jumped;
+      const bool is_suspect = doubts(row) || row.has_jumped;
       if (held_.empty() ? is_worth_a_repeat(row) : is_suspect) {
         calls_since_repeat_ = 0;
         Held held{id, row, call.budget, outputs.front()};
@@ -201,6 +201,16 @@ void LagWatch::note(Seen row) {
   seen_.push_front(std::move(row));
 }
 
+bool LagWatch::has_served_others(const Seen& row) const {
+  return std::ranges::any_of(seen_, [&](const Seen& other) { return other.robot != row.robot; });
+}
+
+// While the doubted robot calls alone, its repeats soon stop, and the doubt waits for another
+// robot.
+bool LagWatch::doubts(const Seen& row) const {
+  return doubt_ > 0 && (row.robot != doubted_ || has_served_others(row));
+}
+
 // It takes the price from the credit.
 bool LagWatch::is_worth_a_repeat(const Seen& row) {
   calls_until_new_task_ = std::max(0, calls_until_new_task_ - 1);
@@ -213,7 +223,7 @@ bool LagWatch::is_worth_a_repeat(const Seen& row) {
   const bool follows_jump =
       std::ranges::any_of(seen_ | std::views::take(kCallsBetweenJumps), &Seen::has_jumped);
   const int spare = credit_ - (follows_jump ? 0 : kMostCredit / 2);
-  if (doubt_ > 0 || (row.has_jumped && spare >= kCallsPerRepeat)) {
+  if (doubts(row) || (row.has_jumped && spare >= kCallsPerRepeat)) {
     credit_ -= kCallsPerRepeat;
     return true;
   }
@@ -250,12 +260,9 @@ void LagWatch::end_repeat(Instant now, const RowOutput& again) {
     // are all held by now, so nothing comes before one more repeat.
     if (!differs && held_.size() > 1 && !std::exchange(repeats_again_, true)) return repeat(now);
     // A robot whose call failed asks again at once, and even a lag then gives it its own plan.
-    const auto is_anothers = [&](const Seen& other) { return other.robot != doubted_; };
-    const bool shows_nothing =
-        !differs && first.row.robot == doubted_ && std::ranges::any_of(seen_, is_anothers);
-    if (!shows_nothing) {
+    if (differs || first.row.robot != doubted_) {
       doubt_ = std::max(0, doubt_ + (differs ? 1 : -1));
-      doubted_ = differs ? first.row.robot : RobotKey();
+      doubted_ = differs && has_served_others(first.row) ? first.row.robot : RobotKey();
     }
     // The jumps of a model that picks among far-apart plans would use any credit up.
     if (differs) credit_ = std::min(credit_, 0);

@@ -77,6 +77,8 @@ class LagWatch final : public Model, private ModelListener {
   void end_call(Instant now, CallId id, Call call, ModelOutputs outputs);
   void hold(Instant now, Held held);
   void note(Seen row);
+  [[nodiscard]] bool has_served_others(const Seen& row) const;
+  [[nodiscard]] bool doubts(const Seen& row) const;
   bool is_worth_a_repeat(const Seen& row);
   [[nodiscard]] bool looks_like_anothers(const Seen& row) const;
   void repeat(Instant now);
@@ -107,7 +109,7 @@ class LagWatch final : public Model, private ModelListener {
   bool repeats_again_ = false;
   int doubt_ = 0;  // Repeats that differed, less those that have agreed since.
   int most_doubt_ = 0;
-  RobotKey doubted_;  // The robot of the last repeat, if that differed or showed nothing.
+  RobotKey doubted_;  // Its repeat differed among other robots, and no other's has come since.
   std::unique_ptr<Model> model_;  // Last, so that it ends first.
 };
 

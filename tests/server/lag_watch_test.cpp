@@ -144,6 +144,7 @@ class Fleet final : private ModelListener {
   int model_calls = 0;
   int checks = 0;
   int answered = 0;
+  int last_failed = 0;
   int crossed = 0;  // Answers that move the robot that waits, or stop another.
 
  private:
@@ -201,6 +202,7 @@ class Fleet final : private ModelListener {
   void on_model_lost(Instant /*now*/) override { is_ready = false; }
   void on_model_done(Instant /*now*/, CallId call, ModelOutputs outputs) override {
     const int robot = running_.extract(call).mapped();
+    if (!outputs.front()) last_failed = robot;
     if (asks_again && robot != kNobody && !outputs.front()) --turn_;
     if (robot == kNobody || !outputs.front()) return;
     ++answered;
@@ -335,6 +337,25 @@ TEST(LagWatch, CatchesALagThoughEachFailedRobotAsksAgainAtOnce) {
     EXPECT_FALSE(fleet.is_ready) << robots;
     EXPECT_EQ(fleet.crossed, 0) << robots;
   }
+}
+
+TEST(LagWatch, KeepsItsDoubtForAsLongAsTheFailedRobotCallsAlone) {
+  Fleet fleet;
+  fleet.quirk = with_noise(lag(0), 0.002F);
+  fleet.open();
+  fleet.work_for(200);
+  fleet.quirk = with_noise(lag(1), 0.002F);
+  fleet.work_for(2);  // One call, and its repeat.
+  fleet.first_robot = fleet.last_failed;
+  fleet.robots = 1;
+  const int answered = fleet.answered;
+  fleet.work_for(200);
+  EXPECT_GT(fleet.answered - answered, 150);
+  fleet.first_robot = 0;
+  fleet.robots = 2;
+  fleet.work_for(40);
+  EXPECT_FALSE(fleet.is_ready);
+  EXPECT_EQ(fleet.crossed, 0);
 }
 
 TEST(LagWatch, CostsASoundModelLittle) {
