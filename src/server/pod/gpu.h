@@ -19,7 +19,8 @@ struct PodRow : Row {
   LinkId asker{};
   Seat seat;
   bool doubted = false;  // Its robot's frames are known to fail, or to be slow.
-  // Of a suspect's frame: the GPU must have answered a call that began since then. See wire::Request.
+  // Of a suspect's frame: the GPU must have answered a call that began since then. See
+  // wire::Request.
   std::optional<Instant> vouched_since;
 };
 
@@ -95,7 +96,7 @@ class Gpu final : private ModelListener {
   double phase_;
   bool is_phased_ = false;
   bool ready_ = false;
-  int failures_ = 0;  // Of calls, in a row.
+  int failures_ = 0;                   // Of calls, in a row.
   Instant answered_ = Instant::min();  // When the latest call began that ended well.
   boost::circular_buffer<std::pair<LinkId, std::uint64_t>> planned_{4 * kMaxBatch};  // Requests.
   double wrong_share_ = 0;
