@@ -259,6 +259,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Judging a model before it has the fleet](judging-models.md) | current |
 | [One verdict, from relays that remember](fleet-verdict.md) | current, but the rule for a slow camera is replaced by [green-needs-evidence.md](green-needs-evidence.md) |
 | [One verdict, from what should be there](one-verdict.md) | current |
+| [Status of an estate](estate-status.md) | current |
 | [What a fault cost](fault-costs.md) | current from "The estimate is deleted"; the rest is history |
 | [Why each stated limit stays](stated-limits.md) | current |
 
