@@ -56,7 +56,7 @@ Means of three seeds that nothing was tuned on, with pods of up to 10. Runs last
 | a twentieth of the estate, 27; without pods | 8.79; 8.66 | 0.943; 0.917 without | 0.22; 0.41 | 4.4; 6.1 | 14.9; 15.5 | |
 | twelve sites of ten, 30 ms from 50 GPUs of a 350 ms model, at expiry 1,200 | 1.70 | 0.745; 0.717 | 0.70 | 14.8 | 7.3 | 85% of one LAN's 1.87 |
 
-The last fleet drives 1.53 m without pods. The whole region on 600 GPUs has not been measured.
+The last fleet drives 1.53 m without pods. [Later figures](#later-figures) follow the changes below.
 
 | scenario | without pods | with | scenario | without pods | with |
 | --- | --- | --- | --- | --- | --- |
@@ -121,9 +121,12 @@ That fleet was too small to show some rules. The next table has 24 small sites i
 | taken out | 25 GPUs: fresh; jolts | 20 GPUs: metres; jolts | verdict |
 | --- | --- | --- | --- |
 | nothing | 0.974; 0.12 | 10.96; 0.31 | |
-| due times by speed, and the backoff after refusals | | 10.97; 0.31 | gone |
+| due times by speed, and the backoff after refusals | | 10.97; 0.31 | The backoff is gone. The due times went, and came back. |
 | those, and the bound on the queue | | 11.07; 0.30 | gone |
 | those, and the relay's patience | 0.976; 0.12 | **10.71**; 0.32 | It stays. We had guessed that it would be the first to go. |
+
+Deleting the due times was a mistake. These fleets ride smoothly, so their rows have time to spare. On a rough ride most rows are late, and with no leeway none could wait for its batch to fill.
+The estate on 18 GPUs fell from 10.2 m to 9.4, and drives 10.4 with the leeway back. No test shows that yet. The leeway is now a share of the plan, for the slow model's sake.
 
 The backoff also did harm. It grew to exactly a robot's stride, so a refused robot could meet the same crowd each time.
 
@@ -199,6 +202,27 @@ So each pod still gives the first half of what sites want of their plans by the 
 The median gap between calls was 1.3 ms, or 1.6%, of which unpacking the request is 0.3 ms. A quarter of the gaps were over 4.6 ms. The same fleet idles for 2.8% in the simulator, where a queued call has no gap at all.
 So over half is likely the batcher's own waiting for a batch to fill. Without that waiting, `batching` was 3% busier and drove 4% less far. Nothing was changed.
 
+## Later figures
+
+These seeds are new. The smooth fleets also gained from other changes, such as sending lost packets again. No promise broke.
+
+| fleet, GPUs | source; seeds | metres | fresh; worst site | jolts | longest wait, s | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| small, 50 | 2ba8a83e; three | 10.23 | 0.981; 0.971 | 0.12 | 3.9 | smooth at 10.0 |
+| | efcfadd6; one | 10.15 | 0.981; 0.968 | 0.12 | 4.0 | |
+| the tenth, 60 | 2ba8a83e; three | 10.33 | 0.980; 0.975 | 0.13 | 3.5 | smooth at 9.8 |
+| one site, 22 | 2ba8a83e; three | 10.39 | 0.978 | 0.15 | 3.4 | smooth at 10.2 |
+| | efcfadd6; one | 10.74 | 0.978 | 0.15 | 3.2 | |
+| small, 40 | efcfadd6; one | 11.08 | 0.802; 0.638 | 0.31 | 9.0 | 10.5 at 0.4 jolts |
+| the whole region, 600, for 60 s | 82862f87; seed 1 | 9.98 | 0.9747; 0.967 | 0.13 | **6.5** | 0.975, and 6 s |
+| `batching`; without pods | efcfadd6; one | **11.67**; 13.27 | 0.44; 0.47 without | 2.2; 3.2 | 11.0; 10.1 | under 2% lost |
+| twelve far sites on a 350 ms model that cannot cancel | efcfadd6; one | **1.34** | 0.580; 0.535 | 1.1 | 8.4 | 85% of one LAN's 1.87 |
+
+- **The region** has not been run since the changes above. One group of pickers at the largest site had the wait of 6.5 s, and no other group's passed 4.2.
+- **`batching`** lost 12% on that seed, of which about 3 are the luck of the model's tail. On the seeds that were tuned on, it lost 4 to 6%.
+- **The far sites** drive 72% of one LAN's metres, and miss their aim. The first table's fleet was too easy: its model could cancel, and its robots had quick cameras.
+  This one has a 40 ms camera and a 10 ms sync, and 505061d9 drives 58% on it. A quarter of the pods' work drives nothing, against 14% on the LAN. That has not been traced.
+
 ## Where the GPUs' time goes
 
 Percentages of provisioned time for small sites. A row is priced at a fifth of a five-row call.
@@ -217,6 +241,7 @@ Percentages of provisioned time for small sites. A row is priced at a fifth of a
 | **driven** | **31.0** | **63.0** |
 
 A frame's 500 ms, as median and slowest 1%: camera 45 and 50, uplink 10 and 39, to the pod 10 and 21, queue 6 and 45, model 87 and 104, back 8 and 19, downlink 4 and 8, sync 11 and 12, tick 10 and 20. Its plan then drives for 260.
+That table has not been traced again. The later runs' reports agree with it: 39 rows a second for each GPU, at 17 ms of known row for each four, is 17%.
 The pool is within 9% of its limit. The largest loss left is the known row, which only larger batches spread. This curve ends at five rows.
 
 ## What failed
@@ -228,7 +253,7 @@ The pool is within 9% of its limit. The largest loss left is the known row, whic
 
 ## Loops and constants
 
-The aim was fewer of both, and was missed. The scheduler had 215 named constants at 505061d9. Pods took that to 224, and `server/pod` adds 29. The changes above remove eight constants and add two, and remove one loop.
+The aim was fewer of both, and was missed. The scheduler had 215 named constants at 505061d9. Pods took that to 224, and `server/pod` adds 29. The changes above remove seven constants and add two, and remove one loop.
 To about 35 feedback loops, pods add four: the governor, homes, setting GPUs aside, and suspects.
 A fleet on credit uses none of seven: the correction of fill, gathering and ranking at the relay, sending ahead, spare slots, the dice within a site, the pleas between sites, and the relay's timing of servers.
 
