@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "relay/relay.h"
+#include "relay/robots/strikes.h"
 #include "rig/steady_output.h"
 #include "rig/test_robot.h"
 #include "server/server.h"
@@ -241,6 +242,21 @@ TEST(Strikes, BarEachOfSeveralRobotsThatAreGivenTheTask) {
   for (int robot = 0; robot < 3; ++robot) fleet.set_task(robot, "crash");
   EXPECT_GT(fleet.least_fresh_share(20s, 3), 0.9);
   EXPECT_LE(fleet.bad_calls(), 6);
+}
+
+// Or a robot that tries relay after relay would keep a strike for good.
+TEST(Strikes, GoToOneMoreRelayOnlyUnlessTheRobotHasBeenBarred) {
+  const auto handed_on = [](int bars) {
+    wire::Ticket ticket;
+    ticket.set_strikes(2);
+    ticket.set_bars(bars);
+    Strikes strikes;
+    strikes.take_over(Instant(1h), ticket);
+    strikes.describe(Instant(1h), ticket);
+    return ticket.strikes();
+  };
+  EXPECT_EQ(handed_on(0), 0);
+  EXPECT_EQ(handed_on(1), 2);
 }
 
 }  // namespace

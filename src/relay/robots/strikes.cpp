@@ -21,6 +21,8 @@ constexpr Duration kLeastHang = 1s;
 constexpr Duration kQuickAnswer = 120ms;
 constexpr Duration kListedFor = 500ms;  // By a server that has since been silent.
 constexpr Duration kStrikesLast = 10s;
+// A ticket lacks a strike's age. It carries one for so long, and the next relay keeps it as long.
+constexpr Duration kStrikesTravel = kStrikesLast / 2;
 // For a server to be a test at. Any other robot at work gets an answer within that time.
 constexpr Duration kWait = 500ms;
 constexpr Duration kWaitForEachStrike = 150ms;  // The innocent thus go first.
@@ -45,7 +47,7 @@ Duration bar_of(int bars, Duration first = kFirstBar) {
 
 void Strikes::review(Instant now, Pool& pool) {
   if (bars_ > 0 && now - bar_of(kMostBars) > barred_until_) bars_ = 0;
-  if (bars_ == 0 && now - kStrikesLast > struck_) strikes_ = 0;
+  if (bars_ == 0 && now > strikes_end_) strikes_ = 0;
   Instant runs_long = kNever;
   tests_from_ = now;
   for (auto call = calls_.begin(); call != calls_.end();) {
@@ -86,6 +88,7 @@ void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bo
     is_barred_ = true;
   }
   struck_ = suspect_since_ = now;
+  strikes_end_ = now + kStrikesLast;
   struck_by_ = std::max(struck_by_, call.sent);
   held_since_ = kNever;
 }
@@ -166,7 +169,7 @@ void Strikes::on_new_task() {
 }
 
 void Strikes::describe(Instant now, wire::Ticket& ticket) const {
-  ticket.set_strikes(strikes_);
+  ticket.set_strikes(bars_ > 0 || now + kStrikesTravel < strikes_end_ ? strikes_ : 0);
   ticket.set_bars(bars_);
   ticket.set_barred_ms((std::max(now, barred_until_) - now) / 1ms);
 }
@@ -178,6 +181,7 @@ void Strikes::take_over(Instant now, const wire::Ticket& ticket) {
   barred_until_ =
       std::max(barred_until_, now + std::min<Duration>(ticket.barred_ms() * 1ms, bar_of(bars_)));
   struck_ = struck_by_ = now;
+  strikes_end_ = std::max(strikes_end_, now + kStrikesTravel);
 }
 
 }  // namespace leash::relay

@@ -61,6 +61,7 @@ class Strikes {
 
   std::vector<Call> calls_;  // Since the last that was answered in time.
   int strikes_ = 0;          // Likewise.
+  Instant strikes_end_ = Instant::min();
   Instant struck_ = Instant::min();
   Instant struck_by_ = Instant::min();  // When the latest call that struck was sent.
   Instant suspect_since_ = kNever;
