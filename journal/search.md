@@ -186,3 +186,17 @@ limit needs 0.133.
 A pinned pool now holds one robot's joined leases, and the property always runs six seeds. The first version grew the pool and not
 the group, so four draws scored 175 to 1,246%. The second rounded the group down. It is now rounded up. Smaller pools are left to
 the `canary-*` rows of bench/targets.py.
+
+## Regression or redraw
+
+Any change of packets draws a seeded run anew, so one failure says little. After the changes to resending, takeovers and strikes, each
+fleet that failed was run on other seeds, before and after.
+
+| fleet | fails on other seeds, before and after | cause | state |
+| --- | --- | --- | --- |
+| `recovery` 113 and 203 | not counted | A sound robot was [barred](strikes.md) for two calls from a heavy tail. | fixed |
+| `radios-and-places` 92 | 10 and 10 of 16 | Not traced. It had passed by luck. | known |
+| `radios-and-places` 469 | 4 and 4 of 40 | Not traced. With no fault in force, the number of robots that drive in 2 s swings between 15 and 34. | known |
+
+Seeds 8, 38, 89, 91 and 94 of `radios-and-places`, and 15 of `late-robots`, now pass, and the check no longer bears their failure.
+That may be luck too, so their fleets stay among the known bugs.
