@@ -19,7 +19,7 @@ constexpr int kHangs = 5;
 constexpr Duration kLeastHang = 1s;
 // A robot loses nothing by waiting for such an answer to a new task, before it makes a second call.
 constexpr Duration kQuickAnswer = 120ms;
-constexpr Duration kListedFor = 500ms;  // By a server that has since been silent.
+constexpr Duration kStillRunsFor = 500ms;  // By a server that has since been silent.
 constexpr Duration kStrikesLast = 10s;
 // A ticket lacks a strike's age. It carries one for so long, and the next relay keeps it as long.
 constexpr Duration kStrikesTravel = kStrikesLast / 2;
@@ -35,7 +35,7 @@ constexpr int kMostBars = 4;  // Each lasts four times as long as the last.
 
 // The server's last offer listed the job, or left too soon to do so.
 bool may_run(Instant now, const ServerLink& server, const Job& job) {
-  return server.heard() > now - kListedFor &&
+  return server.heard() > now - kStillRunsFor &&
          (job.ran > 0s || server.heard() <= job.sent + from_seconds(server.path_s()));
 }
 
