@@ -13,7 +13,7 @@ namespace leash::relay {
 class Stalls {
  public:
   // Call it before each piece of work, with the time for which a timer was set. Work that is
-  // `heavy` may itself make the next late.
+  // `heavy` may itself make the next late, as may any of a relay that is busy.
   void on_work(Instant now, Instant timer, bool heavy) {
     const Instant since = std::max(std::exchange(worked_, now), now - kMost);
     if (std::exchange(was_heavy_, heavy) || std::max(timer, since) > now - kLeast) return;
