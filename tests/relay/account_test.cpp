@@ -78,6 +78,14 @@ TEST_F(AccountTest, ANewInstructionKeepsTheWaitAndTheRestOfTheMetre) {
   EXPECT_TRUE(account_.under_way());
 }
 
+TEST_F(AccountTest, ATaskThatCameInLineIsOwedItsTurningRoundToo) {
+  advance(1s, 2000);
+  beat_.set_instruction(2);
+  advance(1s, 0);
+  account_.owe_a_metre();
+  EXPECT_NEAR(account_.to_go_m(), 1.13, 0.01);
+}
+
 TEST_F(AccountTest, ATripAfterAParkBeginsANewWaitAndOwesNothing) {
   account_.owe_a_metre();
   beat_.set_instruction(0);

@@ -96,7 +96,8 @@ bool Account::hangs_again(Instant sent) const {
 void Account::owe_a_metre(double plan_m, double part) {
   const double turning_m = std::clamp(plan_m / 2, kTurningM, kMostTurningM);
   began_trip_ = !under_way();
-  owed_m_ = std::max(under_way() ? 0 : part * turning_m, advanced_m_) + part * kMetre;
+  // A task that came while it waited may have to turn it round too.
+  owed_m_ = std::max(advanced_m_ > kUnderWayM ? 0 : part * turning_m, advanced_m_) + part * kMetre;
 }
 
 void Account::settle(Instant now, double over, double most_credit) {
