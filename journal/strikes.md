@@ -33,6 +33,7 @@ The last pod has no third GPU, so it loses the two hangs whole. In virtual time,
 | no wait for a site's only robot | Nobody can vouch for a GPU there, and the robot lost 12% of its fresh share for nothing. |
 | the count of outages | If one call in twenty loses its model, one in 400 would bar an innocent robot. At first it left out hung calls whose robots had driven on, and the search's `recovery` seed 203 barred a robot for two calls from a heavy tail. |
 | a strike ends within 10 s, whichever relay has it | Each change of relay renewed it. In the search's `recovery` seed 113, a robot that roamed during an outage was barred for two hangs that were 15 s apart. |
+| a third hang, for a task that has been answered | On site 59 of `bench/sites.py`, two calls from a heavy tail barred a sound robot, which waited 25 s in place of 13. |
 | no bar if only some frames hang | Such a robot lost the share that its account had always given it. |
 
 ## Options that were not built

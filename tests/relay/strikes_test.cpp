@@ -43,6 +43,7 @@ class FrailGpu final : public server::Model {
 
   int bad_calls = 0;
   Duration stall{};  // Of every call.
+  std::string hangs_on = "hang";
 
  private:
   void open(Instant /*now*/, server::ModelListener& its) override { listener_ = &its; }
@@ -57,7 +58,7 @@ class FrailGpu final : public server::Model {
       Random random(stable_hash(row.observation.images(0) + task));
       outputs.emplace_back(rig::straight_ahead(static_cast<float>(random.uniform(0.8, 1))));
     }
-    const bool hangs = tasks.contains("hang");
+    const bool hangs = tasks.contains(hangs_on);
     const bool crashes = tasks.contains("crash");
     bad_calls += hangs || crashes ? 1 : 0;
     running_[call.id] = outputs.size();
@@ -242,6 +243,14 @@ TEST(Strikes, BarEachOfSeveralRobotsThatAreGivenTheTask) {
   for (int robot = 0; robot < 3; ++robot) fleet.set_task(robot, "crash");
   EXPECT_GT(fleet.least_fresh_share(20s, 3), 0.9);
   EXPECT_LE(fleet.bad_calls(), 6);
+}
+
+TEST(Strikes, BarATaskThatTheModelHasAnsweredAtItsThirdHangOnly) {
+  FrailFleet fleet({});
+  for (FrailGpu& gpu : fleet.gpus) gpu.hangs_on = "go to 0";
+  EXPECT_GT(fleet.least_fresh_share(18s, 1), 0.75);
+  EXPECT_EQ(fleet.bad_calls(), 3);
+  EXPECT_THAT(fleet.view_of_first().reason, HasSubstr("its task is"));
 }
 
 // Or a robot that tries relay after relay would keep a strike for good.

@@ -78,10 +78,12 @@ void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bo
   Outages& outages = has_hung ? pool.hangs : pool.crashes;
   if (!call.of_suspect) outages.add(now, server.struck);
   const bool may_bar = !has_hung || now - kHangsGoOnFor > cleared_;
+  // In a fleet's many calls, a model's heavy tail strikes some sound task twice in a row.
+  const int bars_at = has_hung && !call.is_new_task ? kMostStrikes : 2;
   // A pod keeps suspects apart itself.
   const bool was_alone = server.gpus() > 0 || server.suspect_called == call.sent;
   strikes_ = std::min(strikes_ + 1, kMostStrikes);
-  if (may_bar && strikes_ > 1 && call.is_test && was_alone && now >= barred_until_ &&
+  if (may_bar && strikes_ >= bars_at && call.is_test && was_alone && now >= barred_until_ &&
       !outages.are_common(now, pool.slots({}))) {
     bars_ = std::min(bars_ + 1, kMostBars);
     barred_until_ = now + bar_of(bars_);
@@ -136,6 +138,7 @@ void Strikes::on_call(Instant now, ServerLink& server, Job& job, wire::Request& 
                     .long_at = long_at,
                     .holds_until = is_new_task && usual < kQuickAnswer ? long_at : now,
                     .tests_from = now + std::min(kLeastHang, usual * job.rows / kRowsWorthACall),
+                    .is_new_task = is_new_task,
                     .of_suspect = is_suspect(),
                     .is_test = is_test});
 }

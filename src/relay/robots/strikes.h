@@ -48,8 +48,9 @@ class Strikes {
     Instant sent;
     Duration usual{};
     Instant long_at;
-    Instant holds_until;  // No other call leaves before.
-    Instant tests_from;   // Nor does any from `long_at` until then.
+    Instant holds_until;       // No other call leaves before.
+    Instant tests_from;        // Nor does any from `long_at` until then.
+    bool is_new_task = false;  // The model has never answered it.
     bool of_suspect = false;
     bool is_test = false;
     bool has_struck = false;
