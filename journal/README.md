@@ -223,6 +223,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Riding out the faults of relays and of a site's line](riding-out-faults.md) | current |
 | [The cost of a relay](relay-cost.md) | current |
 | [The robot grants the epochs](epochs.md) | current |
+| [The rules for faults, run together](faults-together.md) | current |
 
 ## Relay choice
 
