@@ -34,7 +34,7 @@ Quirk lag(std::size_t calls) {
 Quirk with_noise(const Quirk& quirk, float deviation) {
   return [=](const auto& plans, Random& random) {
     Plan plan = quirk(plans, random);
-    for (float& value : plan) value += std::normal_distribution<float>(0, deviation)(random);
+    for (float& value : plan) value += deviation * std::normal_distribution<float>()(random);
     return plan;
   };
 }
