@@ -71,3 +71,14 @@ With `--fault thin-lines`, on seeds 7101 and 7102, the longest waits were 15.1 a
 | 25 robots become 100 | +0.4% | -25% |
 | 100 become 400 | -0.2% | -15% |
 | 100 need about four times the calls | -0.8% | -77% |
+
+## The whole estate
+
+`bench/estate.py --times 20 --pod 8 --seed 9301` was simulated once, on e7f192c3: 7,980 robots on 540 GPUs, for 40 s. No promise broke. Only the metres meet their target.
+
+| | m a GPU-second | fresh | jolts a metre | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| measured | 9.13 | **0.950** | **0.26** | **2.8** | **10.2** |
+| target | 8.95 | 0.96 | 0.2 | 2.5 | 8 |
+
+The worst place had a fresh share of 0.71. Robots changed hub 1,551 times with no fault, and 8.8% of the frames' bytes reached no server. Neither was traced.

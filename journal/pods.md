@@ -215,6 +215,7 @@ These seeds are new. The smooth fleets also gained from other changes, such as s
 | | efcfadd6; one | 10.74 | 0.978 | 0.15 | 3.2 | |
 | small, 40 | efcfadd6; one | 11.08 | 0.802; 0.638 | 0.31 | 9.0 | 10.5 at 0.4 jolts |
 | the whole region, 600, for 60 s | 82862f87; seed 1 | 9.98 | 0.9747; 0.967 | 0.13 | **6.5** | 0.975, and 6 s |
+| | e7f192c3; seed 9302 | 10.06 | 0.980; 0.976 | 0.13 | **9.1** | |
 | `batching`; without pods | efcfadd6; one | **11.67**; 13.27 | 0.44; 0.47 without | 2.2; 3.2 | 11.0; 10.1 | under 2% lost |
 | twelve far sites on a 350 ms model that cannot cancel | efcfadd6; one | **1.34** | 0.580; 0.535 | 1.1 | 8.4 | 85% of one LAN's 1.87 |
 
