@@ -422,6 +422,7 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   }
   json["missed_ticks"] = telemetry.missed_ticks();
   json["archive_behind_s"] = telemetry.archive_behind_s();
+  json["bucket_fails"] = telemetry.bucket_fails();
   json["log_hours_left"] =
       only_if(telemetry.has_log_hours_left(), rounded(telemetry.log_hours_left()));
   json["refusals"] = refusals_by_reason(telemetry.refusals());

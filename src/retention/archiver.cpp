@@ -21,7 +21,7 @@ constexpr std::size_t kChecksPerCall = 4;
 Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended,
                        const std::function<bool()>& go_on) {
   trouble_ = {};
-  awaits_seal_ = has_backlog_ = false;
+  awaits_seal_ = has_backlog_ = awaits_bucket_ = false;
   just_read_back_.clear();
   TRY(copy_and_delete(archive, log_has_ended, go_on));
   if (archive == nullptr || has_backlog_ || !(check_is_due_ || log_has_ended)) return trouble_;
@@ -66,7 +66,7 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended,
       in_turn = 0;
       continue;
     }
-    const bool goes = i + kAlwaysKept < segments.size() &&
+    const bool goes = i + kAlwaysKept < segments.size() && !awaits_bucket_ &&
                       (i < in_turn || (archive != nullptr && hours_left() < kRoomWanted.count()));
     for (const io::FileInfo& file : segment.files()) {
       if (archive != nullptr && (goes || !copied_.contains(file.name))) {
@@ -177,7 +177,7 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
   if (const std::optional<Error>& why = checksum->bad_sector) {
     trouble_ = fail("{} has a bad sector: {}", segment.name, why->message);
     // The archive may have it from before the sector went bad.
-    if (TRY(archive.ask(offer_of(segment))) == Reply::LISTED) return Copy::kSalvaged;
+    if (TRY(archive.ask(offer_of(segment))) == Reply::LISTED) return Copy::kMustStay;
   }
   // The archive then finds that it has it all, so nothing crosses the radio twice.
   if (segment.name == open_.name && open_.sent > 0) TRY(send_parts(archive, segment.bytes));
@@ -196,9 +196,11 @@ Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& 
     *request.mutable_piece() = std::move(piece->bytes);
     reply = TRY(archive.ask(request));
   }
-  if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
+  if (reply != Reply::CONFIRMED && reply != Reply::NOT_IN_BUCKET)
+    return fail("the archive did not confirm {}", segment.name);
   just_read_back_.insert(segment.name);
-  return checksum->bad_sector ? Copy::kSalvaged : Copy::kHeld;
+  awaits_bucket_ |= reply == Reply::NOT_IN_BUCKET;
+  return reply == Reply::CONFIRMED && !checksum->bad_sector ? Copy::kHeld : Copy::kMustStay;
 }
 
 }  // namespace leash::retention

@@ -53,8 +53,8 @@ class Archiver {
   static constexpr std::chrono::hours kRoomWanted{72};
 
  private:
-  // One with a bad sector is salvaged. It stays, since that sector may yet be read.
-  enum class Copy : std::uint8_t { kSkipped, kSalvaged, kHeld };
+  // One must stay if the bucket lacks it, or if it has a bad sector, which may yet be read.
+  enum class Copy : std::uint8_t { kSkipped, kMustStay, kHeld };
 
   Result<> copy_and_delete(ArchiveLink* archive, bool log_has_ended,
                            const std::function<bool()>& go_on);
@@ -85,6 +85,7 @@ class Archiver {
   Rota rota_;
   std::set<std::string> just_read_back_;  // By the archive, in the present run().
   bool awaits_seal_ = false;
+  bool awaits_bucket_ = false;  // Then this run() asks to delete no more.
   bool has_backlog_ = false;
   bool check_is_due_ = false;
   std::uint64_t checks_ = 0;

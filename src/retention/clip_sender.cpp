@@ -105,7 +105,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
   const Reply::Kind reply = TRY(archive.ask(request));
   sent_ += part.bytes().size();
   if (reply != Reply::APPENDED) offer_.Clear();
-  if (reply == Reply::CONFIRMED || reply == Reply::LISTED) state = State::kHeld;
+  if (reply != Reply::APPENDED && reply != Reply::WANTED) state = State::kHeld;
   return {};
 }
 

@@ -271,7 +271,7 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     const auto has_room = [&] {
       const bool spares_air =
           began < air_short_until_.load() && archiver.hours_left() > Archiver::kRoomWanted.count();
-      return !link->is_crowded() && !spares_air;
+      return !link->last_reply().crowded() && !spares_air;
     };
     const Result<> tended = archiver.run(link.get(), is_last, [&] {
       return is_last || (io::system_clock().now() < began + settings_.period / 2 && has_room());
@@ -287,6 +287,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     const bool has_more = link && !link->has_failed() && !may_mend &&
                           send_clips(clip_sender, *link, is_last, dropped);
     const bool failed = link && link->has_failed();
+    if (link && link->last_reply().kind() != Reply::REFUSED)
+      bucket_fails_ = link->last_reply().bucket_fails();
     link.reset();
     const Duration took = io::system_clock().now() - began;
     if (failed && took >= patience) patience = std::min<Duration>(2 * patience, kMessageWithin);

@@ -73,9 +73,10 @@ class Custodian {
   void keep_clip(Incident incident);
   void set_key(const io::NodeKey& key);
 
-  // These two are as in wire::Telemetry, and 0 with no archive.
+  // These are as in wire::Telemetry, and 0 with no archive.
   [[nodiscard]] Duration behind(Instant now) const;
   [[nodiscard]] std::uint32_t clips_unarchived() const { return clips_unarchived_; }
+  [[nodiscard]] bool bucket_fails() const { return bucket_fails_; }
 
  private:
   struct Images {
@@ -110,6 +111,7 @@ class Custodian {
   std::atomic<Instant> air_short_until_ = Instant::min();
   std::atomic<Instant> all_archived_at_ = io::system_clock().now();
   std::atomic<std::uint32_t> clips_unarchived_ = 0;
+  std::atomic<bool> bucket_fails_ = false;
   std::unique_ptr<ClipThread> clips_;
   LooseThread image_thread_;
   std::jthread segment_thread_;

@@ -27,7 +27,7 @@ class TlsLink final : public ArchiveLink {
     });
   }
   [[nodiscard]] bool has_failed() const override { return has_failed_; }
-  [[nodiscard]] bool is_crowded() const override { return is_crowded_; }
+  [[nodiscard]] Reply last_reply() const override { return last_reply_; }
 
  private:
   // Starts something on the loop, and runs the loop until that is done.
@@ -74,7 +74,7 @@ class TlsLink final : public ArchiveLink {
     Reply reply;
     if (!reply.ParseFromString(bytes)) return fail("its reply makes no sense");
     if (reply.kind() == Reply::REFUSED) return fail("it refuses: {}", reply.why());
-    is_crowded_ = reply.crowded();
+    last_reply_ = reply;
     return reply.kind();
   }
 
@@ -82,7 +82,7 @@ class TlsLink final : public ArchiveLink {
   io::NodeKey key_;
   double bytes_per_s_;
   bool has_failed_ = false;
-  bool is_crowded_ = false;
+  Reply last_reply_;
   io::Loop loop_;
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;

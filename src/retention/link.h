@@ -19,8 +19,8 @@ class ArchiveLink {
   // Blocks. A refusal is an error too. After any error the ArchiveLink must be used no more.
   virtual Result<Reply::Kind> ask(const Request& request) = 0;
   [[nodiscard]] virtual bool has_failed() const { return false; }
-  // As in its last Reply.
-  [[nodiscard]] virtual bool is_crowded() const { return false; }
+  // Of those that were no refusal. Empty before the first.
+  [[nodiscard]] virtual Reply last_reply() const { return {}; }
 };
 
 // Calls `on_unlisted` for each of `files` that the archive does not list at that size, until that

@@ -70,6 +70,7 @@ void Reporter::set_plea(Instant now, const std::optional<wire::Plea>& plea) {
 void Reporter::set_archiving(Archiving archiving) {
   telemetry_.set_archive_behind_s(archiving.behind / 1s);
   telemetry_.set_clips_unarchived(archiving.clips_unarchived);
+  telemetry_.set_bucket_fails(archiving.bucket_fails);
 }
 
 void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free) {

@@ -22,6 +22,7 @@ wire::Progress progress_of(Instant now, const Pilot& pilot);
 struct Archiving {
   Duration behind{};
   std::uint32_t clips_unarchived = 0;
+  bool bucket_fails = false;
 };
 
 class Reporter {

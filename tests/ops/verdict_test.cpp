@@ -393,6 +393,12 @@ TEST_F(Verdict, NamesARobotWhoseRecordsOrClipsTheArchiveLacks) {
   EXPECT_THAT(words_, HasSubstr("a10: the archive has lacked some of its records for 10 min"));
 }
 
+TEST_F(Verdict, WarnsOfAnArchiveWhoseBucketFails) {
+  robot(0).mutable_telemetry()->set_bucket_fails(true);
+  EXPECT_EQ(next_verdict(), "warning log_behind");
+  EXPECT_THAT(words_, HasSubstr("a10: the archive's bucket is slow, full, down or refusing"));
+}
+
 TEST_F(Verdict, TheDeadAndTheSignedOffOutlastTheirRelaysRestart) {
   now_ += 20s;
   relay(1).mutable_robots(0)->set_silent_ms(20'000);

@@ -286,7 +286,8 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   };
   options.measured_m = [this] { return base_.measured_m(); };
   options.archiving = [this] {
-    return robot::Archiving{custodian_.behind(loop_.clock().now()), custodian_.clips_unarchived()};
+    return robot::Archiving{custodian_.behind(loop_.clock().now()), custodian_.clips_unarchived(),
+                            custodian_.bucket_fails()};
   };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };

@@ -272,7 +272,12 @@ std::optional<Trouble> lack_of_disk(const RobotState& robot) {
 std::optional<Trouble> unarchived_log(const RobotState& robot) {
   constexpr std::uint32_t kBehindAfterS = 180;
   const std::uint32_t behind_s = robot.telemetry().archive_behind_s();
-  if (behind_s < kBehindAfterS) return {};
+  if (behind_s < kBehindAfterS) {
+    if (!robot.telemetry().bucket_fails()) return {};
+    return Trouble{&robot, Trouble::kLogBehind,
+                   "the archive's bucket is slow, full, down or refusing; the archive's log says "
+                   "which"};
+  }
   return Trouble{
       &robot, Trouble::kLogBehind,
       fmt::format("the archive has lacked some of its records for {}", rough_time(behind_s))};
