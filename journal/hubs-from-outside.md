@@ -14,7 +14,7 @@ All runs below used real processes in a network namespace, on a loaded host. The
 | A healed site drives again within 60 s | After each of those | kept |
 | The new command and relays of 505061d9 work together, both ways and mixed | 38 holds, 37 durable | kept |
 | No rate refuses or delays a hold | Four loops of `status --key` left a hold at 0.1 s. Then 56 limits and lifts in a row | **broken, fixed** |
-| The same, for links | 34 waiting commands of one customer | **broken, open** |
+| The same, for links | 34 waiting commands of one customer | **broken, fixed** |
 | A customer learns nothing of another | `status`, `list`, `look`, `clear`, and patterns of names gave nothing. A mistyped `model` listed every version | **broken, fixed** |
 | Status is well only when all is well | Dead servers, hubs, a zone and a robot | kept, but see below |
 | An order from a zone's key is reported truly | Two zones | **broken, fixed** |
@@ -27,8 +27,8 @@ All runs below used real processes in a network namespace, on a loaded host. The
 - **Versions.** A hub now tells a customer only of the versions that its request names. A name can still be guessed, and ordered: servers are shared.
 - **A zone's order** gave three false warnings: other zones "lacked" it, customers' robots "did not obey", and other zones "kept orders from being confirmed".
   A hub now says which of its orders are its zone's.
-- **32 links** of one customer shut out its next hold, with the words "no relay answered". Dropping the oldest link would end a desk's driving, so this stays open.
-- **A dead robot is forgotten** when its hub restarts, and the customer's status is then well. A site has the same gap, but can run a watcher.
+- **32 links** of one customer shut out its next hold, with the words "no relay answered". Desks and commands [now have separate room](bugs/many-callers-shut-out-hold.md).
+- **A dead robot is forgotten** when its hub restarts, and the customer's status is then well. A site has the same gap, but can run a watcher. Hubs [now remember](bugs/customers-status-forgets-dead-robot.md).
 - After a wipe, the archive may hold only a robot's newest segments for a while. `verify` passes then, since missing oldest segments count as deleted on purpose.
 
 Not tried: a crowded archive, deletion for age or room during a refill, and clips.

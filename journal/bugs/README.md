@@ -801,6 +801,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [At a restart, an old latched message overrode a newer order](stale-latched-order-after-restart.md) | fixed |
 | [Behind a bridge, a retained order that the robot never heard was driven](unheard-retained-order-drives.md) | fixed |
 | [Behind a bridged broker, retained messages ended a pause and drove a cancelled order](bridged-broker-replays-retained.md) | fixed |
+| [Commands that waited shut out a hold](many-callers-shut-out-hold.md) | fixed |
 | [Control characters beyond ASCII reached the model](unicode-control-reaches-model.md) | fixed |
 | [Ctrl-C hid an order, or was ignored](interrupted-wait-hides-the-order.md) | fixed |
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
@@ -1073,6 +1074,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Some dropped packets were in no metric](drops-in-no-metric.md) | fixed |
 | [Sound servers were blamed beside nodes of 0.4.0](sound-servers-blamed-beside-old-nodes.md) | fixed |
 | [Speeds were those of the commands](slow-wheels-count-as-full-speed.md) | fixed |
+| [Status forgot a customer's dead robot when its hub restarted](customers-status-forgets-dead-robot.md) | fixed |
 | [Status left out a dead relay's robots, and did not say so](dead-relays-robots-left-out-in-silence.md) | fixed |
 | [Status misjudged model versions](versions-misjudged.md) | fixed |
 | [Status missed 97% of a model's late calls](late-calls-uncounted.md) | fixed |

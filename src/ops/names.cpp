@@ -60,9 +60,9 @@ std::string_view site_of(const RelayState& relay) {
   return is_hub(relay) ? kHubsSite : relay.site().name();
 }
 
-std::string_view customer_of(const RobotState& robot) {
-  const std::size_t slash = robot.name().find('/');
-  return std::string_view(robot.name()).substr(0, slash == std::string::npos ? 0 : slash);
+std::string_view customer_of(std::string_view robot) {
+  const std::size_t slash = robot.find('/');
+  return robot.substr(0, slash == std::string::npos ? 0 : slash);
 }
 
 bool in_reserve(const RelayState& relay) {

@@ -84,7 +84,7 @@ inline bool is_hub(const RelayState& relay) { return !relay.zone().empty(); }
 // The site that it is watched as. An estate's hubs are one, whatever their zones.
 std::string_view site_of(const RelayState& relay);
 // Empty unless the robot is at a customer's site.
-std::string_view customer_of(const RobotState& robot);
+std::string_view customer_of(std::string_view robot);
 // It is idle by design, and may have no servers.
 bool in_reserve(const RelayState& relay);
 // It has servers, and may steer robots.

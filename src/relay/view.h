@@ -32,6 +32,9 @@ struct OrdersView {
   bool gives_orders = false;         // Its site does, as far as this relay knows.
   bool unready = false;              // It would steer through an order after losing its disk.
   std::string disk_trouble;
+  // A hub's robots of the last hour that have no link now, even as their standby or in another
+  // boot.
+  std::vector<wire::OrderReport::Robot> unlinked;
 };
 
 // A customer's line that holds its robots back.

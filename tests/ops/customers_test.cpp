@@ -92,6 +92,32 @@ TEST_F(Estate, ACustomerIsToldOfItsOwnRobotsAlone) {
   EXPECT_EQ(account_of("c77")["verdict"]["cause"], "no_robots");
 }
 
+TEST_F(Estate, ARobotThatOnlyAHubsDiskOrAStandbyRemembersIsMissed) {
+  const auto remember = [&](int hub, const std::string& name, int boot, int silent_s) {
+    wire::OrderReport::Robot* gone = relay(hub).add_unlinked();
+    gone->set_name(name);
+    gone->set_boot(boot);
+    gone->set_silent_ms(1000 * silent_s);
+    return gone;
+  };
+  // One has moved to the other hub, one signed off there, and one did so in a later boot.
+  remember(1, robot(0).name(), 77, 0);
+  remember(0, "c0/left", 1, 5)->set_from_file(true);
+  remember(1, "c0/left", 1, 60)->set_signed_off(true);
+  remember(0, "c0/mended", 1, 90);
+  remember(1, "c0/mended", 2, 60)->set_signed_off(true);
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_EQ(account_of("c0")["verdict"]["level"], "well");
+
+  remember(0, "c1/dead", 1, 60)->set_signed_off(true);
+  remember(1, "c1/dead", 2, 5)->set_from_file(true);
+  EXPECT_EQ(account_of("c1")["robots_in_trouble"]["first"][0]["trouble"],
+            "unheard for 5 s or more");
+  EXPECT_EQ(account_of("c1", {"c"})["verdict"]["level"], "unknown");
+  EXPECT_THAT(account_of("c0").dump(), Not(HasSubstr("dead")));
+  EXPECT_EQ(next_verdict(), "warning robots_unheard");
+}
+
 TEST_F(Estate, MetricsDoNotGrowWithTheCustomers) {
   const auto lines_with = [&](int more_sites) {
     for (int site = 0; site < more_sites; ++site) {

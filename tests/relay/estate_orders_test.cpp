@@ -40,6 +40,7 @@ class EstateOrders : public testing::Test {
   struct Hub {
     rig::Port* port = nullptr;
     wire::Kept disk;
+    wire::Kept zones_disk;
     std::optional<Relay> relay;
     bool runs = false;
     Duration sync = 5ms;
@@ -74,6 +75,8 @@ class EstateOrders : public testing::Test {
           hub.relay->on_estate_orders_saved(version, {});
         });
       };
+      options.orders.kept = hub.zones_disk;
+      options.orders.save = [&hub](const wire::Kept& kept, auto) { hub.zones_disk = kept; };
       boots_[&hub] = ++last_boot_;
       hub.relay.emplace(board_.now(), options, *hub.port, last_boot_);
       wake(name);
@@ -90,7 +93,7 @@ class EstateOrders : public testing::Test {
     }
   }
   void wipe(const HubNames& names) {
-    for (const std::string& name : names) hubs_[name].disk.Clear();
+    for (const std::string& name : names) hubs_[name].disk = hubs_[name].zones_disk = {};
     start(names);
   }
   // From all other hubs.
@@ -225,6 +228,52 @@ TEST_F(EstateOrders, OneCustomersRequestsHaveARateThatNoOtherSpends) {
   // The robots of a hub that has not answered are missing, so the roll call must wait for it.
   for (const std::string site : {"mall", "shop"})
     EXPECT_THAT(run(site, {.roll_call = wire::Order()}).robots, testing::SizeIs(1)) << site;
+}
+
+// They have more links than a hub keeps, and ask more often than it answers.
+TEST_F(EstateOrders, CommandsThatWaitShutOutAndDelayNoHold) {
+  ASSERT_TRUE(drives("shop", "a1"));
+  robots_.back().port.unplug();
+  const auto time_a_hold = [&] {
+    const Instant began = board_.now();
+    EXPECT_TRUE(holds("shop"));
+    return board_.now() - began;
+  };
+  const Duration alone = time_a_hold();
+  for (int i = 0; i < 70; ++i) {
+    desk_of("shop").begin(board_.now(),
+                          {.give = last_, .roll_call = last_, .wait = true, .patience = 1min});
+    board_.run_for(1ms);
+  }
+  board_.run_for(1500ms);
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_LT(time_a_hold(), alone + 25ms) << "a request that goes unanswered costs 50 ms";
+    board_.run_for(137ms);
+  }
+}
+
+TEST_F(EstateOrders, AHubRemembersASilentRobotForAnHourThroughRestarts) {
+  ASSERT_TRUE(drives("shop", "a1"));
+  board_.run_for(2s);
+  robots_.back().port.unplug();
+  servers_.back().port.unplug();
+  stop(all_);
+  const auto restart_after = [&](Duration time) {
+    board_.run_for(time);
+    wake("a1");
+    board_.run_for(2s);
+    start({"a1"});
+    board_.run_for(2s);
+    stop({"a1"});
+    return view("a1").unlinked;
+  };
+  for (const Duration silent : {0min, 20min, 40min}) {
+    const auto known = restart_after(silent == 0min ? 10s : 20min);
+    ASSERT_EQ(known.size(), 1);
+    EXPECT_EQ(known[0].name(), "shop/robot0");
+    EXPECT_NEAR(known[0].silent_ms(), silent / 1ms, 5000);
+  }
+  EXPECT_THAT(restart_after(21min), testing::IsEmpty());
 }
 
 TEST_F(EstateOrders, ALostZoneBlocksNothingAndStopsSteering) {

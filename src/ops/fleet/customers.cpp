@@ -13,10 +13,10 @@ std::vector<Customer> customers_of(const Overview& fleet) {
   if (!std::ranges::any_of(fleet.states.relays(), is_hub)) return {};
   std::map<std::string_view, Customer> by_site;
   for (const auto& [name, robot] : fleet.registry.robots()) {
-    by_site[customer_of(robot.state)].robots += robot.state.has_sign_off() ? 0 : 1;
+    by_site[customer_of(name)].robots += robot.state.has_sign_off() ? 0 : 1;
   }
   for (const Trouble& trouble : fleet.troubles) {
-    Customer& customer = by_site[customer_of(*trouble.robot)];
+    Customer& customer = by_site[customer_of(trouble.robot->name())];
     customer.troubles.push_back(&trouble);
     customer.out_of_work += is_kept_from_work(&trouble) ? 1 : 0;
   }
@@ -39,13 +39,14 @@ std::map<std::string, RelayState> accounts_in(const RelayState& hub) {
   bare.set_catching_up(hub.catching_up());
   bare.set_max_wait_ms(hub.max_wait_ms());
   std::map<std::string, RelayState> accounts;
-  const auto account_of = [&](const RobotState& robot) {
-    return &accounts.try_emplace(std::string(customer_of(robot)), bare).first->second;
+  const auto account_of = [&](const auto& robot) {
+    return &accounts.try_emplace(std::string(customer_of(robot.name())), bare).first->second;
   };
   for (const RobotState& robot : hub.robots()) *account_of(robot)->add_robots() = robot;
   for (const RobotState& robot : hub.signed_off()) *account_of(robot)->add_signed_off() = robot;
   for (const RobotState& robot : hub.missing().robots())
     *account_of(robot)->mutable_missing()->add_robots() = robot;
+  for (const auto& robot : hub.unlinked()) *account_of(robot)->add_unlinked() = robot;
   accounts[""] = bare;
   return accounts;
 }

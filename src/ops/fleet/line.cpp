@@ -140,7 +140,7 @@ std::vector<CustomersLine> thin_lines(const Registry& registry) {
   std::vector<CustomersLine> lines;
   for (const auto& [name, robot] : registry.robots()) {
     if (robot.state.has_thin_line() && wants_to_move(robot.state))
-      lines.push_back({customer_of(robot.state), &robot.state.thin_line()});
+      lines.push_back({customer_of(robot.state.name()), &robot.state.thin_line()});
   }
   std::ranges::stable_sort(lines, {}, [](const CustomersLine& one) {
     return one.line->fitting_bytes() / std::max(1.0F, one.line->frame_bytes());

@@ -35,7 +35,8 @@ void add_unasked_robots(const Overview& fleet, InForce& one) {
   for (const auto& [name, robot] : fleet.registry.robots()) {
     const RobotState& state = robot.state;
     if (state.has_sign_off() || (is_heard(state) && !one.lacking.contains(robot.relay))) continue;
-    if (one.spares_customers && (!customer_of(state).empty() || one.spared.contains(robot.relay)))
+    if (one.spares_customers &&
+        (!customer_of(state.name()).empty() || one.spared.contains(robot.relay)))
       continue;
     if (orders::selects(*one.order, name) &&
         std::ranges::count(state.obeys(), id) + std::ranges::count(state.disobeys(), id) == 0) {

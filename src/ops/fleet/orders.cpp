@@ -95,6 +95,7 @@ void add_orders(const relay::OrdersView& orders, RelayState& state) {
   state.set_catching_up(orders.catching_up);
   state.mutable_awaited()->Add(orders.awaited.begin(), orders.awaited.end());
   state.set_orders_unsaved(orders.disk_trouble);
+  state.mutable_unlinked()->Add(orders.unlinked.begin(), orders.unlinked.end());
 }
 
 Json orders_json(const Overview& fleet) {

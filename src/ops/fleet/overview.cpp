@@ -145,7 +145,7 @@ Overview::Overview(const States& round, const Registry& all, std::string watched
     if (is_heard(robot.state)) ++steered[robot.relay];
     if (is_heard(robot.state) && !robot.state.doubled()) {
       const std::string_view zone = zones[robot.relay];
-      const std::string_view customer = zone.empty() ? "" : customer_of(robot.state);
+      const std::string_view customer = zone.empty() ? "" : customer_of(robot.state.name());
       settled[zone].insert(customer.empty() ? name : customer);
     }
     if (should_work(robot.state)) ++robots_with_tasks;

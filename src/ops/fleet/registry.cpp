@@ -121,6 +121,8 @@ void Registry::update(Instant now, const States& states, bool partial) {
   }
   for (const RelayState& relay : states.relays()) take_all(relay.name(), relay.missing(), false);
   for (const Missing& missing : states.missing()) take_all(missing.relay(), missing, false);
+  // Such a robot may well be at a hub that has not answered.
+  if (!partial && states.silent().empty()) take_unlinked(states);
   forget(states, partial);
   // A server that has come back as a shadow is not missing.
   for (const RelayState& relay : states.relays()) {
@@ -155,6 +157,25 @@ void Registry::update(Instant now, const States& states, bool partial) {
     server.state.set_known_ms((now - server.first_heard) / 1ms);
   }
   forget_replicas();
+}
+
+// Sign-offs come first, so that no other word on that boot counts, however late it seems.
+void Registry::take_unlinked(const States& states) {
+  for (const bool signed_off : {true, false}) {
+    for (const RelayState& hub : states.relays()) {
+      for (const wire::OrderReport::Robot& gone : hub.unlinked()) {
+        if (gone.signed_off() != signed_off) continue;
+        RobotState robot;
+        robot.set_name(gone.name());
+        robot.set_boot(gone.boot());
+        robot.set_silent_ms(std::max(gone.silent_ms(), kUnheardAfterMs + 1));
+        robot.set_from_file(gone.from_file());
+        robot.set_motion(wire::WAITING);  // It may have had a task.
+        if (signed_off) robot.mutable_sign_off();
+        take(hub.name(), robot, false);
+      }
+    }
+  }
 }
 
 // Those that have gone are kept only as evidence that their pool has yet to make up for a death.

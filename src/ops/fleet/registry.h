@@ -78,6 +78,7 @@ class Registry {
  private:
   void take(const std::string& relay, const RobotState& state, bool listed);
   void take(const std::string& relay, const ServerState& state, bool listed);
+  void take_unlinked(const States& states);
   bool shows_doubling(Robot& robot, const std::string& relay, const RobotState& state) const;
   void forget(const States& states, bool partial);
   void forget_replicas();

@@ -380,7 +380,7 @@ std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Ve
     const std::string time = rough_time(robot.silent_ms() / 1e3);
     return {{&robot, Trouble::kUnheard,
              robot.out_of_sight() ? "its relay went out of sight " + time + " ago"
-                                  : "unheard for " + time}};
+                                  : "unheard for " + time + (robot.from_file() ? " or more" : "")}};
   }
   std::vector<Trouble> troubles;
   const auto add = [&](std::optional<Trouble> trouble) {

@@ -15,7 +15,9 @@ constexpr Duration kRepeatsFor = 1s;
 constexpr Duration kCountPeriod = 1s;
 constexpr Duration kTimeToObey = 2s;
 constexpr Duration kWordOfFaultLasts = 1s;
-constexpr Duration kMissedFor = 10min;
+constexpr Duration kMissedFor = 10min;  // By a roll call.
+// A customer can run no watcher, so its status rests on what hubs remember.
+constexpr Duration kHubRemembersFor = 1h;
 constexpr Duration kClearIsAnsweredIn = 5s;
 
 // Only the robot can say so, once it has the order.
@@ -58,8 +60,10 @@ std::uint64_t urgent_orders(const orders::Book& book, const std::string& name) {
 
 Marshal::Marshal(Replica& replica, EstateBooks& estate, Voting& voting, Fleet& fleet, Pool& pool)
     : replica_(replica), estate_(estate), voting_(voting), fleet_(fleet), pool_(pool) {
-  for (const wire::Kept::Robot& robot : replica.kept_robots())
-    last_heard_[robot.name()] = {replica.started(), robot.boot(), robot.signed_off(), true};
+  for (const wire::Kept::Robot& robot : replica.kept_robots()) {
+    last_heard_[robot.name()] = {replica.started() - robot.silent_min() * 1min, robot.boot(),
+                                 robot.signed_off(), true};
+  }
 }
 
 void Marshal::on_heartbeat(Instant now, RobotLink& robot, const wire::Heartbeat& beat) {
@@ -184,13 +188,15 @@ void Marshal::count_robots(Instant now) {
     note(robot.name, {robot.heard(), robot.last().boot(), robot.last().has_sign_off()});
   for (const SignedOff& gone : fleet_.signed_off())
     note(gone.robot.name, {gone.robot.heard, static_cast<std::uint64_t>(gone.robot.boot), true});
-  std::erase_if(last_heard_, [&](const auto& entry) { return now - entry.second.at > kMissedFor; });
+  const Instant since = now - (voting_.is_hub() ? kHubRemembersFor : kMissedFor);
+  std::erase_if(last_heard_, [&](const auto& entry) { return entry.second.at < since; });
   std::vector<wire::Kept::Robot> kept;
   for (const auto& [name, heard] : last_heard_) {
     wire::Kept::Robot& robot = kept.emplace_back();
     robot.set_name(name);
     robot.set_boot(heard.boot);
     robot.set_signed_off(heard.signed_off);
+    robot.set_silent_min((now - heard.at) / kMissedFor * kMissedFor / 1min);
   }
   replica_.keep_robots(std::move(kept), voting_.is_hub());
 }
@@ -227,6 +233,17 @@ void Marshal::pass_on(Instant now, const std::string& site, wire::Clearance clea
   robot->channel.send(message);
 }
 
+Answering Marshal::Heard::entry(Instant now, const std::string& name) const {
+  Answering entry;
+  entry.set_name(name);
+  entry.set_silent_ms((now - at) / 1ms);
+  entry.set_boot(boot);
+  entry.set_signed_off(signed_off);
+  entry.set_elsewhere(signed_off);
+  entry.set_from_file(from_file);
+  return entry;
+}
+
 int Marshal::call_roll(Instant now, const std::string& site, const wire::Order& order,
                        wire::OrderReport& report) const {
   Answering unlisted;
@@ -237,13 +254,7 @@ int Marshal::call_roll(Instant now, const std::string& site, const wire::Order& 
     const std::size_t slash = voting_.is_hub() ? name.find('/') : name.npos;
     const bool is_reached = reaches(site, order, slash == name.npos ? "" : name.substr(0, slash));
     Answering& entry = is_reached && orders::selects(order, name) ? *report.add_robots() : unlisted;
-    entry.set_name(name);
-    entry.set_silent_ms((now - heard.at) / 1ms);
-    entry.set_boot(heard.boot);
-    entry.set_signed_off(heard.signed_off);
-    entry.set_elsewhere(heard.signed_off);
-    entry.set_from_file(heard.from_file);
-    return entry;
+    return entry = heard.entry(now, name);
   };
   const auto add_linked = [&](const RobotLink& robot) {
     if (robot.last().has_sign_off()) return;
@@ -270,7 +281,7 @@ int Marshal::call_roll(Instant now, const std::string& site, const wire::Order& 
     add(gone.robot.name, {gone.robot.heard, static_cast<std::uint64_t>(gone.robot.boot), true});
   }
   for (const auto& [name, heard] : of_customer(customer, last_heard_)) {
-    if (fleet_.find(name) == nullptr) add(name, heard);
+    if (now - heard.at <= kMissedFor && fleet_.find(name) == nullptr) add(name, heard);
   }
   return seen;
 }
@@ -289,6 +300,9 @@ void Marshal::describe(Instant now, View& view) const {
     shown.catching_up |= !voting_.is_sure();
     shown.of_zone = shown.in_force.size();
     estate_.describe(shown.in_force);
+    for (const auto& [name, heard] : last_heard_) {
+      if (fleet_.find(name) == nullptr) shown.unlinked.push_back(heard.entry(now, name));
+    }
   }
   for (RobotView& seen : view.robots) {
     if (const RobotLink* robot = fleet_.find(seen.name)) describe(now, *robot, seen);

@@ -59,6 +59,8 @@ class Marshal {
     std::uint64_t boot = 0;
     bool signed_off = false;
     bool from_file = false;
+
+    [[nodiscard]] wire::OrderReport::Robot entry(Instant now, const std::string& name) const;
   };
 
   void count_robots(Instant now);

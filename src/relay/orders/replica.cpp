@@ -223,7 +223,8 @@ void Replica::save() {
 
 void Replica::keep_robots(std::vector<wire::Kept::Robot> robots, bool is_hub) {
   const auto is_same = [](const wire::Kept::Robot& a, const wire::Kept::Robot& b) {
-    return a.name() == b.name() && a.boot() == b.boot() && a.signed_off() == b.signed_off();
+    return a.name() == b.name() && a.boot() == b.boot() && a.signed_off() == b.signed_off() &&
+           a.silent_min() == b.silent_min();
   };
   if (!(is_hub || gives_orders()) || std::ranges::equal(robots, robots_, is_same)) return;
   robots_ = std::move(robots);

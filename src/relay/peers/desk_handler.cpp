@@ -7,7 +7,6 @@ namespace {
 
 using wire::GazeReport;
 
-constexpr Duration kWatchLasts = 1s;
 constexpr Duration kRobotIsSilentAfter = 3s;
 constexpr Duration kPictureIsUselessAfter = 2s;
 constexpr std::size_t kMostQueued = 50;
@@ -126,7 +125,7 @@ bool on_desks_message(Instant now, Parts& parts, Seat& seat, wire::Envelope& mes
 }
 
 bool show_sight(Instant now, Seat& seat, const RobotLink& from, wire::Envelope& message) {
-  if (seat.watched != from.name || seat.watched_at < now - kWatchLasts) return false;
+  if (seat.watched != from.name || !seat.watches(now)) return false;
   // A newer picture will come before the line has room for this one.
   if (message.sight().has_picture() && seat.courier.backed_up()) return true;
   message.mutable_sight()->set_robot(from.name);

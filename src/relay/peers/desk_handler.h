@@ -16,6 +16,10 @@ struct Seat {
   wire::Courier courier{wire::Courier::kAnyBurst};
   std::string watched;  // The robot that its last Gaze was passed on to,
   Instant watched_at;   // and when.
+
+  [[nodiscard]] bool watches(Instant now) const {
+    return !watched.empty() && watched_at >= now - 1s;
+  }
 };
 
 // False if it is no message of a desk.

@@ -12,8 +12,10 @@
 namespace leash::relay {
 namespace {
 
+// So many desks that watch a robot, and as many other links.
 constexpr std::size_t kMostCallers = 256;
 constexpr std::size_t kMostCallersOfACustomer = 32;
+constexpr Duration kHoldIsUrgentFor = 1s;
 constexpr std::size_t kMostAudiences = 1024;
 constexpr std::size_t kMostAudiencesOfAHub = 32'768;
 constexpr std::size_t kMostBytesWithHolds = kMostBytesInForce + kMostBytesInForce / 3;
@@ -29,6 +31,13 @@ bool names_version(const wire::OrderRequest& request, const std::string& version
   });
 }
 
+// It begins an order, or brings a hold that is news.
+bool is_urgent(Instant now, const wire::OrderRequest& request, const Gazette& gazette) {
+  if (!request.has_give() || !orders::holds(request.give())) return request.audience() != 0;
+  const orders::Id id = orders::id_of(request.give());
+  return gazette.book().find(id) == nullptr || now - gazette.arrival(id).at < kHoldIsUrgentFor;
+}
+
 void add_orders(const wire::OrderRequest& request, const orders::Book& book,
                 const orders::History& history, wire::OrderReport& report) {
   if (request.digest() != book.digest()) *report.mutable_book() = book.message();
@@ -41,12 +50,20 @@ void add_orders(const wire::OrderRequest& request, const orders::Book& book,
 
 }  // namespace
 
+// A new link may bring a hold, so it is never refused. One that loses its place dials again.
 void OperatorHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
-  const std::size_t fellows =
-      std::ranges::count(std::views::values(callers_), peer.site, &Seat::site);
-  if (fellows == (is_customer(peer.site) ? kMostCallersOfACustomer : kMostCallers))
-    return network_.close(link);
-  callers_.emplace(link, Caller{{wire::Channel(network_, link), peer.name, now, peer.site}});
+  const std::size_t most = is_customer(peer.site) ? kMostCallersOfACustomer : kMostCallers;
+  std::vector<std::pair<Instant, LinkId>> others;
+  for (std::size_t desks = 0; const auto& [id, one] : callers_) {
+    if (one.site == peer.site && (!one.watches(now) || ++desks > most))
+      others.emplace_back(one.urgent_until, id);
+  }
+  if (others.size() >= most) {
+    const LinkId stalest = std::ranges::min(others).second;
+    network_.close(stalest);
+    callers_.erase(stalest);
+  }
+  callers_.emplace(link, Caller{{wire::Channel(network_, link), peer.name, now, peer.site}, now});
 }
 
 wire::Channel* OperatorHandler::channel(LinkId link) {
@@ -101,8 +118,10 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
   if (choice_bytes > orders::kMaxOrderBytes) return false;
   // A customer that asks too much gets no answer, and asks again. One with no robots would be
   // false.
+  const bool urgent = is_urgent(now, request, parts_.marshal.gazette(now, caller.site));
+  if (urgent) caller.urgent_until = now + kHoldIsUrgentFor;
   Allowances unlimited;
-  Allowances& allowed = is_customer(caller.site) ? allowances_[caller.site] : unlimited;
+  Allowances& allowed = is_customer(caller.site) ? allowances_[{caller.site, urgent}] : unlimited;
   if (allowed.requests.is_spent(now)) return true;
   allowed.requests.pay(now, kRequestCosts, kRequestsSavedUp);
 

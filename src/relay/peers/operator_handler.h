@@ -38,6 +38,7 @@ class OperatorHandler {
     wire::OrderId id;
   };
   struct Caller : Seat {
+    Instant urgent_until;
     std::uint64_t number = 0;
     std::optional<Reserved> reserved;
     std::string change;       // Its last order or lift.
@@ -72,7 +73,8 @@ class OperatorHandler {
   std::uint64_t region_digest_ = 0;
   std::set<std::string> revoked_operators_;
   std::map<LinkId, Caller> callers_;
-  std::map<std::string, Allowances> allowances_;     // By customer.
+  // By customer, and apart for urgent requests, so that commands which wait delay no hold.
+  std::map<std::pair<std::string, bool>, Allowances> allowances_;
   std::map<std::uint64_t, wire::OrderId> last_ids_;  // By audience.
   // Their callers took another relay's. Each would otherwise leave a gap in its series for good.
   std::vector<Reserved> unused_;

@@ -1,10 +1,11 @@
 """On hubs, each customer commands its own robots, and the vendor commands all."""
 import json
+import signal
 import time
 
 import pytest
 
-from rig import Kserve, now, steady, wait_for
+from rig import LEASH, Kserve, now, steady, wait_for
 from rig.estate import Estate
 from rig.verdicts import promise
 
@@ -126,3 +127,13 @@ def test_a_hold_outlasts_a_lost_zone_and_wiped_hubs_and_binds_a_robot_that_was_o
         assert tray.metres() == 0
     order(estate, "c1", "lift", hold["id"])
     tray.drives()
+
+
+def test_commands_that_wait_shut_out_no_hold(estate):
+    estate.robot("c1/tray").drives().process.send_signal(signal.SIGSTOP)
+    for _ in range(34):
+        estate.site.spawn("waits", LEASH, "order", "limit", 0.5, "--all", "--why", "wet", "--wait",
+                          "--timeout", 120, "--key", "c1/operator.key",
+                          "--relay", estate.addresses[0])
+    assert wait_for(lambda: len(order(estate, "c1", "list")) == 34, 60)
+    order(estate, "c1", "hold", "--all", "--why", "spill")

@@ -2,6 +2,8 @@
 import json
 import shutil
 
+import pytest
+
 from rig import Kserve, slow, steady, wait_for
 from rig.estate import Estate
 
@@ -68,3 +70,27 @@ def test_an_order_from_a_zones_own_key_is_missed_in_no_other_zone(make_site):
 
     assert wait_for(lambda: said().startswith("WELL"), 30), said()
     assert "drill. It binds none of the robots" in said()
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+def test_a_dead_robot_is_still_missed_after_its_hubs_restart_or_one_is_wiped(make_site, wiped):
+    site = make_site(relays=0)
+    estate = Estate(site)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray", "cart")
+    tray = estate.robot("c1/tray").drives()
+    estate.robot("c1/cart").drives(3, 60).kill()
+
+    def said(*key):
+        return site.leash("status", estate.addresses[1], *key).stdout
+
+    assert wait_for(lambda: "c1/cart: unheard" in said(), 30), said()
+    for hub in [int(estate.steered(0) == 0)] if wiped else [0, 1]:
+        estate.kill(hub)
+        for file in (site.folder / f"hub-{hub}").glob("*orders") if wiped else []:
+            file.unlink()
+        estate.start(hub)
+    tray.drives(6, 60)  # Status excuses a hub in its first seconds.
+    for key in [], ["--key", "c1/operator.key"]:
+        assert wait_for(lambda: "c1/cart: unheard" in said(*key), 30), said(*key)
+        assert "c1/tray: unheard" not in said(*key)
