@@ -3,6 +3,12 @@
 Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 [Known issues](../../docs/known-issues.md) says what to do about those that are open.
 
+## Audit
+
+| note | status |
+| --- | --- |
+| [The audit blamed the robot for a tick that a stop had no room for](audit-blames-a-stop-that-had-no-room.md) | fixed |
+
 ## Bases
 
 | note | status |

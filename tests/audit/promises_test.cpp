@@ -247,6 +247,29 @@ TEST(Bounded, StallsInOneRampDoNotAddUpToAnExcuse) {
   EXPECT_EQ(report.verdict.held_up_ticks, 0);
 }
 
+TEST(Bounded, OnlyMoreStallsThanAStopHasRoomForExcuseATickOfIt) {
+  for (const Source source : {Source::kBrake, Source::kStop}) {
+    Doctor run;
+    const auto rows = run.first(source, source == Source::kBrake ? 3s : 4200ms);
+    const Duration first = rows->at;
+    rows[6].discarded = true;
+    // Each is in the middle of that tick, and counts for half a millisecond more.
+    const auto excuses = [&](const std::map<int, Duration>& stalls) {
+      run.host.hold_ups.clear();
+      for (const auto& [tick, late] : stalls)
+        run.host.hold_ups.push_back({first + tick * kTickPeriod, late});
+      const Report report = run.audit();
+      EXPECT_EQ(report.verdict.missed_ticks, 1);
+      return report.verdict.held_up_ticks == 1;
+    };
+    EXPECT_EQ(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 7ms}}),
+              source == Source::kBrake);
+    EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 5ms}})) << "they fit";
+    EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {4, 7ms}})) << "none in its tick";
+    EXPECT_FALSE(excuses({{-3, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 7ms}})) << "one before it";
+  }
+}
+
 TEST(Stops, OneStopIsShortByWholeQuartersAndByOneStepAtMost) {
   const auto breaches = [](Duration time, const std::vector<std::int32_t>& steps) {
     Verdict verdict;

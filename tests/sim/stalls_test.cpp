@@ -45,6 +45,40 @@ double metres_between(const Simulated& run, int from, int until) {
   return std::accumulate(metres.begin() + from, metres.begin() + until, 0.0);
 }
 
+// The robots' ticks have different phases, so the stalls strike each stop at other moments.
+audit::Report stops_under(const std::string& base, int stalls, double longest_s) {
+  std::string text = fmt::format(
+      "warmup_s = 0\nduration_s = 32\n[limits]\nexpire_after_ms = 1500\n"
+      "[[servers]]\ncount = 10\nmedian_ms = 40\n"
+      "[[robots]]\ncount = 20\nframe_kb = 1\ncamera_fps = 5.03\n{}\n",
+      base);
+  const auto add = [&](const char* kind, double at, double length) {
+    text += fmt::format("[[faults]]\nkind = '{}'\ntarget = 'pickers'\nat_s = {}\nfor_s = {}\n",
+                        kind, at, length);
+  };
+  Random random(1);
+  for (int stop = 1; stop <= 20; ++stop) {
+    double at = 1.5 * stop + 0.1 * random.uniform();
+    add("local_stop", at, 0.3);
+    for (int left = stalls; left > 0; --left) {
+      // The last is one that a tick outlasts, unless its stop is behind.
+      const double length = left == 1 ? 0.0119 : longest_s - 0.004 * random.uniform();
+      add("pause", at, length);
+      at += length + 0.02 + 0.03 * random.uniform();
+    }
+  }
+  return Simulated(text).report;
+}
+
+TEST(StallsInOneStop, CostATickOnlyPastThoseThatFitAndThenBreakNoPromise) {
+  const std::string timeout = "\nlimits = {base_timeout_ms = 50}";
+  for (const auto& [base, fitting] : {std::pair("base = 'timeout'" + timeout, 2),
+                                      {"base = 'stamped'\nbase_limiter = true" + timeout, 3}}) {
+    EXPECT_EQ(stops_under(base, fitting, 0.012).verdict.missed_ticks, 0) << base;
+    EXPECT_GT(stops_under(base, 4, 0.0199).verdict.missed_ticks, 0) << base;
+  }
+}
+
 class StallingHost : public testing::TestWithParam<HostStalls> {};
 
 TEST_P(StallingHost, BreaksNoPromiseAndTheFleetDrivesOnAndThenRecovers) {

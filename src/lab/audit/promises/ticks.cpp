@@ -42,6 +42,8 @@ class BootTicks {
       silent_until_ = row.tick + 1 + kSilentTicks;
     }
     next_ = row.tick + 1;
+    is_braking_ = row.source == records::Source::kBrake;
+    if (!is_braking_) stop_after_ = row.tick;
     // It may have reached the base only after the boot had ended.
     last_at_ = std::min(row.at, evidence_.run_time(row.sent));
   }
@@ -70,9 +72,13 @@ class BootTicks {
     }
   }
 
+  [[nodiscard]] Duration start_of(Tick tick) const {
+    return evidence_.run_time(evidence_.tick_start(boot_, tick));
+  }
+
   // A stall that makes a tick miss covers its first 20 ms. The margin is for the witness's own lag.
   [[nodiscard]] Span around(Tick tick) const {
-    const Duration start = evidence_.run_time(evidence_.tick_start(boot_, tick));
+    const Duration start = start_of(tick);
     return {start - kTickPeriod, start + 2 * kTickPeriod};
   }
 
@@ -80,8 +86,22 @@ class BootTicks {
     return evidence_.run.frozen(evidence_.robot.name, around(tick));
   }
 
+  // Each stall puts the rest of a stop behind. Once those that P4 allows for are past, any more may
+  // cost a tick, since no step may come sooner and P3 lets no stop last longer.
+  [[nodiscard]] bool overtaxes_stop(Tick tick) const {
+    const std::string& name = evidence_.robot.name;
+    const guard::Limits& limits = evidence_.limits();
+    const int fitting = limits.base.only_times_out() || limits.stop_within_um > 0 ? 2 : 3;
+    const Span own{start_of(tick), start_of(tick + 1)};
+    return is_braking_ && tick < stop_after_ + kSilentTicks &&
+           evidence_.run.stalled_within(name, own) > 0s &&
+           evidence_.run.stalled_within(name, {start_of(stop_after_), own.to}) >
+               fitting * kOutlasted;
+  }
+
   [[nodiscard]] bool excused(Tick tick) const {
     const std::string& name = evidence_.robot.name;
+    if (overtaxes_stop(tick)) return true;
     return (frozen(tick) || evidence_.run.held_up(name, around(tick))) &&
            evidence_.run.stalled(name, around(tick)) > kOutlasted;
   }
@@ -91,7 +111,7 @@ class BootTicks {
     if (excused(tick)) {
       ++(frozen(tick) ? verdict_.frozen_ticks : verdict_.held_up_ticks);
     } else {
-      const Duration at = around(tick).from + kTickPeriod;
+      const Duration at = start_of(tick);
       breach(evidence_, at, fmt::format("tick {} {}", tick, how), verdict_);
     }
   }
@@ -104,6 +124,8 @@ class BootTicks {
   Tick skipped_until_ = 0;
   Tick silent_until_ = kSilentTicks;
   Duration last_at_{};
+  bool is_braking_ = false;  // In its last command.
+  Tick stop_after_ = 0;      // The last that was no step of a brake.
 };
 
 void check_lives(const Evidence& evidence, Verdict& verdict) {
