@@ -45,6 +45,8 @@ class Machine : private PortOwner {
   void retire();
   // Kills what still runs, and leaves the last records.
   virtual Result<> finish();
+  // The robots whose plans pass through it now.
+  [[nodiscard]] virtual std::uint32_t steered() const { return 0; }
 
  protected:
   // An alarm of the process, which dies with it.

@@ -19,11 +19,11 @@
 
 namespace leash::sim {
 
-class RobotMachine final : public Machine,
-                           private host::Board,
-                           private host::MotorBase,
-                           private lab::KeeperDriver::Wire,
-                           private lab::Witness {
+class RobotMachine : public Machine,
+                     private host::Board,
+                     private host::MotorBase,
+                     private lab::KeeperDriver::Wire,
+                     private lab::Witness {
  public:
   RobotMachine(Shard& shard, NodeIndex index);
 
@@ -87,6 +87,10 @@ class RobotMachine final : public Machine,
 
   void see(const records::Motor& motor) override;
   void see(const records::Trip& trip) override;
+
+  // A subclass may stand between a new process and the socket.
+  virtual wire::Network& open_network() { return port_; }
+  virtual wire::Node& listener(wire::Node& control) { return control; }
 
   host::RobotOptions options();
   const Board& board() { return *this; }
