@@ -4,11 +4,11 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
+#include "answer.h"
 #include "http.h"
 #include "ideal_tcp.h"
 #include "lab/world/recorded_model.h"
 #include "peer.h"
-#include "wire/transport/channel.h"
 
 namespace leash::peers {
 namespace {
@@ -119,18 +119,13 @@ class HttpServer final : private server::ModelListener {
   }
 
   void reply(std::list<Job>::iterator job, server::RowOutput output) {
-    wire::Answer answer;
-    *answer.mutable_frame() = job->request.frame();
-    answer.set_checksum(wire::checksum(job->request.observation()));
-    answer.set_server(station_.name());
-    if (output) *answer.mutable_output() = std::move(*output);
+    const std::string answer = answer_to(job->request, station_.name(), std::move(output));
     const Client client = job->client;
     const bool confess = job->late && peer_.shun_ms > 0;
     jobs_.erase(job);
     error_code ignored;
     client->stream.tcp.cancel(ignored);
-    client->response = {confess ? http::status::gateway_timeout : http::status::ok, 11,
-                        answer.SerializeAsString()};
+    client->response = {confess ? http::status::gateway_timeout : http::status::ok, 11, answer};
     client->response.prepare_payload();
     line_.carry(
         0, [=, this] { http::async_write(client->stream, client->response, then_read(client)); });
