@@ -18,6 +18,7 @@ struct OrderFlags {
   bool json = false;
   bool history = false;
   double m_s = 0;
+  double mb = 0;
   std::string word;  // A version or an id.
   std::string fallback;
 };
@@ -111,7 +112,8 @@ struct Verb {
 }  // namespace
 
 void add_order(CLI::App& app) {
-  CLI::App& order = *app.add_subcommand("order", "Hold, slow or change the model of a fleet");
+  CLI::App& order =
+      *app.add_subcommand("order", "Hold, slow, record or change the model of a fleet");
   order.require_subcommand(1);
   order.footer(
       "A hold is not an emergency stop. The exit status is 0 if the order is durable, 5 if it is "
@@ -139,6 +141,11 @@ void add_order(CLI::App& app) {
                                 return f.caller.limit(f.m_s, f.robots, f.manner);
                               });
   limit.command.add_option("M_S", limit.flags.m_s, "Metres a second")->required();
+  const Verb record = add_verb("record", "Keep robots' frames for training, up to a budget",
+                               "500 --percent 5 --why 'new shelves'", [](const OrderFlags& f) {
+                                 return f.caller.record(f.mb, f.robots, f.manner);
+                               });
+  record.command.add_option("MB", record.flags.mb, "The most that each robot keeps")->required();
   const Verb model = add_verb(
       "model", "Let only one model version plan for robots. The latest stands",
       "v2 --percent 5 --why canary",
@@ -162,7 +169,7 @@ void add_order(CLI::App& app) {
                [](const OrderFlags& f) { return f.caller.list(f.history, f.manner); });
   list.command.add_flag("--history", list.flags.history, "And the latest that were lifted");
 
-  for (const auto& [command, flags] : {hold, limit, model, clear})
+  for (const auto& [command, flags] : {hold, limit, record, model, clear})
     add_choice_of_robots(command, flags);
   for (const auto& [command, flags] : {hold, limit, model, repeat})
     command.add_flag("--wait", flags.manner.wait, "Wait until the robots obey, and name the rest");

@@ -243,6 +243,17 @@ Result<Reply> Operator::limit(double m_s, const Robots& robots, const Manner& ma
   return give(*this, order, robots, manner);
 }
 
+Result<Reply> Operator::record(double mb, const Robots& robots, const Manner& manner) const {
+  if (!(mb >= 1 && mb <= orders::kMostRecordedMb))
+    return fail("a budget must be from 1 to {} MB for each robot", orders::kMostRecordedMb);
+  if (manner.wait) return fail("a recording cannot be waited for; status says which robots record");
+  wire::Order order;
+  order.set_kind(wire::Order::LIMIT);
+  order.set_limit_um_s(orders::kRecordingUmS);
+  order.set_record_mb(static_cast<std::uint32_t>(mb));
+  return give(*this, order, robots, manner);
+}
+
 Result<Reply> Operator::model(const std::string& version, const std::string& fallback,
                               const Robots& robots, const Manner& manner) const {
   wire::Order order;

@@ -58,6 +58,8 @@ struct Operator {
 
   [[nodiscard]] Result<Reply> hold(const Robots& robots, const Manner& manner) const;
   [[nodiscard]] Result<Reply> limit(double m_s, const Robots& robots, const Manner& manner) const;
+  // Each robot keeps its frames as clips, until it has kept `mb`. It never waits.
+  [[nodiscard]] Result<Reply> record(double mb, const Robots& robots, const Manner& manner) const;
   [[nodiscard]] Result<Reply> model(const std::string& version, const std::string& fallback,
                                     const Robots& robots, const Manner& manner) const;
   // Only the faults that stand now. It always waits, and clears nothing once it has ended.

@@ -46,7 +46,8 @@ Json json_of(const wire::Order& order) {
   if (!order.has_given()) return json;
   const wire::Selection& robots = order.robots();
   json["verb"] = orders::verb_of(order);
-  if (order.kind() == wire::Order::LIMIT) json["m_s"] = order.limit_um_s() / 1e6;
+  if (orders::limits(order)) json["m_s"] = order.limit_um_s() / 1e6;
+  if (orders::records(order)) json["mb"] = order.record_mb();
   if (order.kind() == wire::Order::MODEL) json["version"] = order.version();
   if (!order.fallback().empty()) json["fallback"] = order.fallback();
   if (!robots.site().empty()) json["site"] = robots.site();

@@ -124,7 +124,7 @@ bool is_joining_hold(const wire::Order& order) { return order.given().by() == kN
 
 std::string_view verb_of(const wire::Order& order) {
   if (holds(order)) return "hold";
-  if (order.kind() == wire::Order::LIMIT) return "limit";
+  if (order.kind() == wire::Order::LIMIT) return records(order) ? "record" : "limit";
   return order.kind() == wire::Order::MODEL ? "model" : "clear";
 }
 
@@ -132,8 +132,8 @@ std::string describe_action(const wire::Order& order) {
   if (order.robots().names_size() == 1 && takes_over(order, order.robots().names(0)))
     return fmt::format("takeover at up to {:g} m/s", order.takeover_um_s() / 1e6);
   std::string words(verb_of(order));
-  if (order.kind() == wire::Order::LIMIT)
-    words += fmt::format(" {:g} m/s", order.limit_um_s() / 1e6);
+  if (limits(order)) words += fmt::format(" {:g} m/s", order.limit_um_s() / 1e6);
+  if (records(order)) words += fmt::format(" up to {} MB each", order.record_mb());
   if (order.kind() == wire::Order::CLEAR) words += " the base's fault";
   if (order.kind() != wire::Order::MODEL) return words;
   words += " " + order.version();

@@ -42,9 +42,17 @@ inline bool holds(const wire::Order& order) {
 }
 // It is a hold that lets its giver drive that robot. See docs/takeover.md.
 bool takes_over(const wire::Order& order, const std::string& robot);
-inline bool restrains(const wire::Order& order) {
-  return holds(order) || order.kind() == wire::Order::LIMIT;
+// A recording travels as a limit of this speed, so that nodes of 0.5.0 carry it and drive on.
+inline constexpr std::uint32_t kRecordingUmS = 100'000'000;
+inline constexpr std::uint32_t kMostRecordedMb = 1'000'000;
+inline bool records(const wire::Order& order) {
+  return order.kind() == wire::Order::LIMIT && order.limit_um_s() == kRecordingUmS &&
+         order.record_mb() > 0;
 }
+inline bool limits(const wire::Order& order) {
+  return order.kind() == wire::Order::LIMIT && !records(order);
+}
+inline bool restrains(const wire::Order& order) { return holds(order) || limits(order); }
 
 // Both are for a model, and a robot that both bind follows the first.
 bool overrides(const wire::Order& order, const wire::Order& other);
@@ -61,7 +69,7 @@ inline std::optional<std::int64_t> unix_ms_of(const wire::Signature& signature) 
 wire::Order joining_hold(const std::string& site, std::uint32_t series);
 bool is_joining_hold(const wire::Order& order);
 
-// "hold", "limit", "model" or "clear".
+// "hold", "limit", "record", "model" or "clear".
 std::string_view verb_of(const wire::Order& order);
 // Such as "limit 0.3 m/s".
 std::string describe_action(const wire::Order& order);

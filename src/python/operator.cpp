@@ -87,6 +87,12 @@ void bind_operator(py::module_& module) {
         return self.limit(m_s, robots, manner);
       },
       "m_s"_a);
+  bind_verb<double>(
+      type, "record",
+      [](const Operator& self, const Robots& robots, const Manner& manner, double mb) {
+        return self.record(mb, robots, manner);
+      },
+      "mb"_a);
   bind_verb<const std::string&, const std::string&, bool>(
       type, "model",
       [](const Operator& self, const Robots& robots, Manner manner, const std::string& version,

@@ -47,6 +47,17 @@ std::uint32_t ClipSender::count_unarchived() {
   return unarchived_;
 }
 
+std::uint64_t ClipSender::wanted_from() const {
+  std::uint64_t next = 0;
+  for (const auto& [name, state] : states_) {
+    const std::optional<log::ClipFile> clip = log::parse_clip({name});
+    if (!clip) continue;
+    if (state != State::kHeld && state != State::kSkipped) return clip->number;
+    next = clip->number + 1;
+  }
+  return next;
+}
+
 Result<> ClipSender::check(ArchiveLink& archive, std::span<const log::ClipFile> clips) {
   std::vector<io::FileInfo> held;
   for (const log::ClipFile& clip : clips) {

@@ -30,6 +30,8 @@ class ClipSender {
   Result<bool> run(ArchiveLink& archive, const std::function<bool()>& go_on);
   // Counts those that were deleted before the archive was known to have them. Call it between runs.
   std::uint32_t count_unarchived();
+  // The archive has each file before this number that it can get.
+  [[nodiscard]] std::uint64_t wanted_from() const;
   // How many the archive has been found to have lost or damaged.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
 

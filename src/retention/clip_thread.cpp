@@ -40,13 +40,31 @@ void ClipThread::begin(Incident incident) {
   inbox_->changed.notify_all();
 }
 
+void ClipThread::record(std::vector<Quota> quotas) {
+  const std::lock_guard lock(inbox_->mutex);
+  auto& waiting = inbox_->waiting;
+  // With a disk that hangs, no shot comes between them, and they must not pile up.
+  if (!waiting.empty() && std::holds_alternative<std::vector<Quota>>(waiting.back()))
+    waiting.pop_back();
+  waiting.emplace_back(std::move(quotas));
+  inbox_->changed.notify_all();
+}
+
+std::vector<wire::Recording> ClipThread::recordings() const {
+  const std::lock_guard lock(inbox_->mutex);
+  return inbox_->recordings;
+}
+
 void ClipThread::run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether) {
   const std::stop_token stop = tether.stop();
   const io::Clock& clock = io::system_clock();
   Instant rested = clock.now();
+  bool was_refused = false;
   for (bool busy = false, ending = false; busy || !ending;) {
     tether.note_progress();
+    clipper.set_wanted_from(inbox.wanted_from);
     std::unique_lock lock(inbox.mutex);
+    inbox.recordings = clipper.recordings();
     inbox.changed.wait_for(lock, stop, busy ? rested - clock.now() : kLongestClipRest,
                            [&] { return !inbox.waiting.empty(); });
     // A camera that runs on must not draw the end out.
@@ -57,8 +75,13 @@ void ClipThread::run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether)
     for (auto& one : came) {
       if (Shot* shot = std::get_if<Shot>(&one)) {
         clipper.add(std::move(*shot));
-      } else if (const Result<> begun = clipper.begin(std::get<Incident>(one)); !begun) {
+      } else if (const Incident* incident = std::get_if<Incident>(&one)) {
+        const Result<> begun = clipper.begin(*incident);
+        if ((std::exchange(was_refused, !begun) && incident->repeats) || begun) continue;
+        ++inbox.refused;
         tether.warn("kept no clip of an incident: " + begun.error().message);
+      } else {
+        clipper.record(std::get<std::vector<Quota>>(std::move(one)));
       }
     }
     const Instant start = clock.now();

@@ -1,6 +1,7 @@
 // Runs a Clipper on a thread of its own, so that no caller waits for an encoder or the disk.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -23,6 +24,12 @@ class ClipThread {
   // If the thread has fallen far behind, these are dropped.
   void add(Shot shot);
   void begin(Incident incident);
+  // As in Clipper.
+  void record(std::vector<Quota> quotas);
+  void set_wanted_from(std::uint64_t number) { inbox_->wanted_from = number; }
+  [[nodiscard]] std::vector<wire::Recording> recordings() const;
+  // The incidents that the budget has left without a clip, or without the whole of one.
+  [[nodiscard]] std::uint32_t refused() const { return inbox_->refused; }
   // Has the clip that is under way written as far as it has come. Nothing is kept after that.
   void end() { thread_.request_stop(); }
   // Waits for that, for so long at most.
@@ -32,9 +39,12 @@ class ClipThread {
   struct Inbox {
     std::mutex mutex;
     std::condition_variable_any changed;
-    std::vector<std::variant<Shot, Incident>> waiting;
+    std::vector<std::variant<Shot, Incident, std::vector<Quota>>> waiting;
+    std::vector<wire::Recording> recordings;
     std::size_t bytes = 0;
     std::size_t incidents = 0;
+    std::atomic<std::uint64_t> wanted_from = 0;
+    std::atomic<std::uint32_t> refused = 0;
   };
 
   static void run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether);

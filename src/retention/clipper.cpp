@@ -1,6 +1,7 @@
 #include "retention/clipper.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -15,6 +16,7 @@ constexpr Duration kClipWritePeriod = 1s;
 constexpr Duration kLastFrameComesWithin = 1s;
 constexpr std::size_t kLargestWrite = 1'000'000;
 constexpr std::size_t kMostIncidentBytes = 16'000;
+constexpr Duration kLookAtRoomPeriod = 1s;
 
 std::string block_of(const log::Image& image) {
   return log::encode_block(image.SerializeAsString());
@@ -51,7 +53,8 @@ void Clipper::add(Shot shot) {
   forget_before(shot.captured - kBefore);
   const bool shares_goal = !held_.empty() && held_.back().shot.goal == shot.goal;
   const std::size_t bytes = shot.bytes() + (shares_goal ? 0 : goal_bytes);
-  held_.push_back({std::move(shot), bytes});
+  const bool is_ordered = charge_to_recordings(shot, bytes);
+  held_.push_back({std::move(shot), bytes, is_ordered});
   for (held_bytes_ += bytes; held_bytes_ > settings_.memory_bytes;) {
     // While a slow card catches up, what came after the clip must not push the clip out.
     const auto spare = std::ranges::partition_point(
@@ -61,17 +64,67 @@ void Clipper::add(Shot shot) {
 }
 
 Result<> Clipper::begin(const Incident& incident) {
-  TRY(budget_.admit(incident.at, incident.is_mark));
+  TRY(budget_.admit(incident.at, incident.cause));
   forget_before(incident.at - kBefore);
-  if (incident.at > until_) clip_bytes_ = 0;
-  until_ = incident.at + kAfter;
+  const bool is_new = incident.at > std::exchange(until_, incident.at + kAfter);
+  if (is_new) clip_bytes_ = 0;
+  if (is_new || !incident.repeats) note(incident.wall, incident.robot, incident.what, false);
+  return {};
+}
+
+void Clipper::note(WallTime wall, const std::string& robot, const std::string& what,
+                   bool is_recording) {
   log::Image note;
   note.set_boot(static_cast<std::uint64_t>(boot_));
-  note.set_unix_us(incident.wall.time_since_epoch().count());
-  note.set_robot(incident.robot);
-  note.set_incident(incident.what);
+  note.set_unix_us(wall.time_since_epoch().count());
+  note.set_robot(robot);
+  note.set_incident(what);
+  note.set_begins_recording(is_recording);
   if (incidents_.size() < kMostIncidentBytes) incidents_ += block_of(note);
-  return {};
+}
+
+// With no archive, nothing makes room, and a recording must not push out its own start.
+void Clipper::record(std::vector<Quota> quotas) {
+  quotas_ = std::move(quotas);
+  if (settings_.has_archive) return;
+  for (Quota& quota : quotas_) quota.bytes = std::min(quota.bytes, settings_.disk_bytes / 2);
+}
+
+std::uint64_t Clipper::left_of(const Quota& quota) const {
+  return quota.bytes - std::min(quota.bytes, budget_.recorded(quota.order));
+}
+
+bool Clipper::charge_to_recordings(const Shot& shot, std::size_t bytes) {
+  const auto lasts = [this](const Quota& quota) { return left_of(quota) > 0; };
+  if (!shot.at_work || std::ranges::none_of(quotas_, lasts)) return false;
+  ordered_frame_bytes_.add(static_cast<double>(bytes), ordered_frame_bytes_.get() > 0 ? 32 : 1);
+  if (shot.captured >= next_look_at_room_) {
+    next_look_at_room_ = shot.captured + kLookAtRoomPeriod;
+    has_room_to_record_ =
+        shelf_.has_room_to_record(settings_.has_archive ? wanted_from_ : UINT64_MAX);
+  }
+  if (!has_room_to_record_) return false;
+  const Quota* payer = nullptr;
+  for (const Quota& quota : quotas_) {
+    if (left_of(quota) >= bytes) payer = &quota;
+    if (lasts(quota)) budget_.set_recorded(quota.order, budget_.recorded(quota.order) + bytes);
+  }
+  if (payer == nullptr) return false;
+  if (std::exchange(last_ordered_, shot.captured) < shot.captured - kLastFrameComesWithin)
+    note(WallTime(Duration(shot.image.unix_us())), shot.image.robot(), payer->words, true);
+  return true;
+}
+
+std::vector<wire::Recording> Clipper::recordings() const {
+  std::vector<wire::Recording> all;
+  for (const Quota& quota : quotas_) {
+    wire::Recording& one = all.emplace_back();
+    one.set_order(quota.order);
+    one.set_bytes_left(left_of(quota));
+    one.set_frame_bytes(static_cast<std::uint32_t>(ordered_frame_bytes_.get()));
+    one.set_waits(!has_room_to_record_);
+  }
+  return all;
 }
 
 Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
@@ -80,14 +133,16 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   budget_.tend(now, wall, ending);
   // Readers go by the time in a file's name, so a clock that is set also starts a new one.
   const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
-  if (!file_ && owes_a_frame() && clip_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
+  const bool is_incident = !held_.empty() && held_.front().shot.captured <= until_;
+  if (!file_ && is_incident && clip_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
     until_ = Instant::min();
     incidents_.clear();
     return fail("it has filled clips_mb, and so ends early; raise clips_mb");
   }
-  std::string blocks = is_aged ? "" : take_blocks();
-  const bool is_over =
-      is_aged || (!owes_a_frame() && (ending || now - kLastFrameComesWithin > until_));
+  std::size_t ordered_bytes = 0;
+  std::string blocks = is_aged ? "" : take_blocks(ordered_bytes);
+  const bool has_all = now - kLastFrameComesWithin > std::max(until_, last_ordered_);
+  const bool is_over = is_aged || (!owes_a_frame() && (ending || has_all));
   if (blocks.empty() && (!file_ || !is_over)) {
     std::ignore = shelf_.leave_room();
     return false;
@@ -99,7 +154,7 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
     end.set_ends_file(true);
     blocks += block_of(end);
   }
-  const Result<> written = write(now, wall, blocks);
+  const Result<> written = write(now, wall, blocks, ordered_bytes);
   if (closes && written) budget_.sync();
   if (closes || !written) {
     if (file_) clip_bytes_ += std::max(file_bytes_, log::kLeastClipCost);
@@ -109,30 +164,44 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   return written.map([] { return true; });
 }
 
-Result<> Clipper::write(Instant now, WallTime wall, const std::string& blocks) {
+Result<> Clipper::write(Instant now, WallTime wall, const std::string& blocks,
+                        std::size_t ordered_bytes) {
   TRY(shelf_.leave_room());
   if (!file_) file_ = TRY(shelf_.create(wall));
   file_bytes_ += blocks.size();
-  budget_.spend(now, wall, blocks.size() + log::kBytesForSync);
+  budget_.spend(now, wall,
+                blocks.size() - ordered_bytes + (ordered_bytes > 0 ? 0 : log::kBytesForSync));
   return file_->append(blocks).and_then([&] { return file_->sync(); });
 }
 
-std::string Clipper::take_blocks() {
+std::string Clipper::take_blocks(std::size_t& ordered_bytes) {
   std::string blocks = std::exchange(incidents_, {});
   while (blocks.size() < kSyncBytes && owes_a_frame()) {
-    Shot shot = take(held_.begin());
+    const auto next = std::ranges::find_if(held_, std::bind_front(&Clipper::is_owed, this));
+    const bool is_ordered = next->is_ordered;
+    Shot shot = take(next);
     const std::uint64_t goal = shot.image.goal_digest();
     if (std::exchange(goal_in_file_, goal) != goal && shot.goal) shot.image.set_goal(*shot.goal);
-    blocks += block_of(shot.image);
+    const std::string block = block_of(shot.image);
+    blocks += block;
+    ordered_bytes += is_ordered ? block.size() : 0;
   }
   return blocks;
 }
 
-bool Clipper::owes_a_frame() const {
-  return !held_.empty() && held_.front().shot.captured <= until_;
+bool Clipper::is_owed(const Held& one) const {
+  return one.is_ordered || one.shot.captured <= until_;
 }
 
-bool Clipper::owes_a_whole_write() const { return owes_a_frame() && held_bytes_ >= kSyncBytes; }
+bool Clipper::owes_a_frame() const {
+  return std::ranges::any_of(held_, std::bind_front(&Clipper::is_owed, this));
+}
+
+bool Clipper::owes_a_whole_write() const {
+  std::size_t owed = 0;
+  for (const Held& one : held_) owed += is_owed(one) ? one.bytes : 0;
+  return owed >= kSyncBytes;
+}
 
 Shot Clipper::take(const std::deque<Held>::iterator& one) {
   Held taken = std::move(*one);
@@ -142,7 +211,7 @@ Shot Clipper::take(const std::deque<Held>::iterator& one) {
 }
 
 void Clipper::forget_before(Instant captured) {
-  while (!held_.empty() && !owes_a_frame() && held_.front().shot.captured < captured) {
+  while (!held_.empty() && !is_owed(held_.front()) && held_.front().shot.captured < captured) {
     take(held_.begin());
   }
 }

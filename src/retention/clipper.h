@@ -1,4 +1,5 @@
-// Holds the last 20 s of frames in memory. At an incident it writes those, and the next 10 s.
+// Holds the last 20 s of frames in memory. At an incident it writes those, and the next 10 s. Under
+// an order to record, it writes each frame as it comes.
 #pragma once
 
 #include <deque>
@@ -6,10 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "base/fading_mean.h"
 #include "jpeg/encoder.h"
 #include "log/images/clips.h"
 #include "log/record.pb.h"
 #include "retention/clip_budget.h"
+#include "wire/robot.pb.h"
 
 namespace leash::retention {
 
@@ -18,6 +21,7 @@ struct ClipSettings {
   std::uint64_t memory_bytes = 32'000'000;
   double bytes_a_day = 5e8;
   jpeg::Encoding encoding;  // For raw pictures.
+  bool has_archive = false;
 };
 
 // One frame.
@@ -28,6 +32,7 @@ struct Shot {
   std::vector<jpeg::SharedRaw> raws;
   std::shared_ptr<const std::string> goal;  // May be null.
   bool short_of_air = false;                // The robot's radio was, at the time.
+  bool at_work = false;                     // It had a task or a driver, and was not held.
 
   // About the memory that it takes, without the goal.
   [[nodiscard]] std::size_t bytes() const;
@@ -37,8 +42,16 @@ struct Incident {
   Instant at;
   WallTime wall;
   std::string what;
-  bool is_mark = false;  // Half of the budget is kept for these, so that routine stops leave some.
+  ClipCause cause = ClipCause::kHalt;
   std::string robot;
+  bool repeats = false;  // It is the last one still, which needs no new note while its clip lasts.
+};
+
+// An order to record.
+struct Quota {
+  std::uint64_t order = 0;
+  std::uint64_t bytes = 0;
+  std::string words;
 };
 
 // One thread uses it. It reads no clock.
@@ -54,6 +67,11 @@ class Clipper {
   void add(Shot shot);
   // Fails if the budget is spent.
   Result<> begin(const Incident& incident);
+  // These take the place of the last. Each frame counts against them all.
+  void record(std::vector<Quota> quotas);
+  // The archive has the files before that number.
+  void set_wanted_from(std::uint64_t number) { wanted_from_ = number; }
+  [[nodiscard]] std::vector<wire::Recording> recordings() const;
   // Makes one write and sync, if any is due. True if it did. With `ending`, all is due. A failure
   // loses that write, and the clip goes on in a new file. It also fails, and ends the clip, where a
   // further file would push out the clip's own start.
@@ -63,14 +81,19 @@ class Clipper {
   struct Held {
     Shot shot;
     std::size_t bytes = 0;
+    bool is_ordered = false;  // A recording has paid for it.
   };
 
+  [[nodiscard]] std::uint64_t left_of(const Quota& quota) const;
+  bool charge_to_recordings(const Shot& shot, std::size_t bytes);
+  void note(WallTime wall, const std::string& robot, const std::string& what, bool is_recording);
+  [[nodiscard]] bool is_owed(const Held& one) const;
   [[nodiscard]] bool owes_a_frame() const;
   [[nodiscard]] bool owes_a_whole_write() const;
   Shot take(const std::deque<Held>::iterator& one);
   void forget_before(Instant captured);
-  std::string take_blocks();
-  Result<> write(Instant now, WallTime wall, const std::string& blocks);
+  std::string take_blocks(std::size_t& ordered_bytes);
+  Result<> write(Instant now, WallTime wall, const std::string& blocks, std::size_t ordered_bytes);
 
   ClipSettings settings_;
   BootId boot_;
@@ -87,6 +110,12 @@ class Clipper {
   WallTime file_made_;
   std::uint64_t goal_in_file_ = 0;  // The digest of the last.
   ClipBudget budget_;
+  std::vector<Quota> quotas_;
+  std::uint64_t wanted_from_ = 0;
+  bool has_room_to_record_ = true;
+  Instant next_look_at_room_ = Instant::min();
+  Instant last_ordered_ = Instant::min();  // Of the captures.
+  FadingMean<> ordered_frame_bytes_;
 };
 
 }  // namespace leash::retention

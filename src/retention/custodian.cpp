@@ -44,6 +44,7 @@ constexpr Duration kAirStaysShort = 30s;
 // Clips take their wear out of the images' budget, so that one figure still bounds all pictures.
 void read_clip_settings(config::Table log, CustodySettings& settings) {
   ClipSettings& clips = settings.clips;
+  clips.has_archive = !settings.archive.empty();
   // Whoever keeps no images has not asked for these either.
   clips.disk_bytes =
       1'000'000 * log.integer("clips_mb", settings.image_bytes == 0 ? 0 : 256, {0, 1e5});
@@ -199,6 +200,10 @@ void Custodian::keep_clip(Incident incident) {
   if (clips_) clips_->begin(std::move(incident));
 }
 
+void Custodian::record(std::vector<Quota> quotas) {
+  if (clips_) clips_->record(std::move(quotas));
+}
+
 void Custodian::set_key(const io::NodeKey& key) {
   const std::lock_guard lock(mutex_);
   key_ = key;
@@ -345,6 +350,7 @@ bool Custodian::send_clips(ClipSender& sender, ArchiveLink& link, bool is_last,
     const std::lock_guard lock(mutex_);
     return io::system_clock().now() < start + turn && (is_last || phase_ == Phase::kRunning);
   });
+  if (clips_) clips_->set_wanted_from(sender.wanted_from());
   if (!has_more && !dropped.stop_requested())
     warn("a clip is not in the archive: " + has_more.error().message);
   if (is_last && has_more.value_or(false))

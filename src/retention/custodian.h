@@ -71,6 +71,11 @@ class Custodian {
   // As in ClipThread. They do nothing if clips are off.
   void film(Shot shot);
   void keep_clip(Incident incident);
+  void record(std::vector<Quota> quotas);
+  [[nodiscard]] std::vector<wire::Recording> recordings() const {
+    return clips_ ? clips_->recordings() : std::vector<wire::Recording>();
+  }
+  [[nodiscard]] std::uint32_t clips_refused() const { return clips_ ? clips_->refused() : 0; }
   void set_key(const io::NodeKey& key);
 
   // These are as in wire::Telemetry, and 0 with no archive.

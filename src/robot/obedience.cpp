@@ -30,8 +30,8 @@ std::uint64_t fault_in(const orders::Set& set) {
 }  // namespace
 
 std::optional<orders::Restraint> restraint_of(const wire::Order& order) {
-  const bool limits = order.kind() == wire::Order::LIMIT;
-  if (!limits && !orders::holds(order)) return {};
+  if (!orders::restrains(order)) return {};
+  const bool limits = orders::limits(order);
   const std::string about = fmt::format("{} by {}: {}", orders::id_text(order),
                                         orders::giver_of(order), order.given().why());
   const auto um_s = std::min<std::uint32_t>(limits ? order.limit_um_s() : 0, guard::kNoSpeedLimit);
@@ -102,6 +102,7 @@ void Obedience::review(Instant now) {
   ++changes_;
   options_.restrain([this](orders::Set& set) { restrain(set); });
   log(now, binding_);
+  if (options_.on_binding) options_.on_binding(binding_);
 
   const wire::Order* model = nullptr;
   taker_.clear();

@@ -19,6 +19,8 @@ struct ObedienceOptions {
   orders::Store store;
   // Lets it change the robot's restraints, which are in force on its return.
   std::function<void(const std::function<void(orders::Set&)>&)> restrain;
+  // The orders that bind the robot have changed. May be empty.
+  std::function<void(const std::vector<wire::Order>&)> on_binding;
 };
 
 class Obedience {

@@ -20,6 +20,7 @@ constexpr std::size_t kTasksNamed = 10;
 constexpr std::size_t kTaskNameBytes = 80;
 constexpr std::size_t kRoomForVersionsUnder = 1200;
 constexpr std::size_t kVersionsBytes = 400;
+constexpr std::size_t kRecordingsTold = 4;
 
 // Of a Heartbeat or a Progress.
 void fill_progress(Instant now, const Pilot& pilot, auto& message) {
@@ -71,6 +72,9 @@ void Reporter::set_archiving(Archiving archiving) {
   telemetry_.set_archive_behind_s(archiving.behind / 1s);
   telemetry_.set_clips_unarchived(archiving.clips_unarchived);
   telemetry_.set_bucket_fails(archiving.bucket_fails);
+  telemetry_.set_clips_refused(archiving.clips_refused);
+  recordings_ = std::move(archiving.recordings);
+  recordings_.resize(std::min(recordings_.size(), kRecordingsTold));
 }
 
 void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free) {
@@ -168,6 +172,7 @@ void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat
     fill_telemetry(*beat.mutable_telemetry());
     if (beat.ByteSizeLong() < kRoomForVersionsUnder) {
       tally.versions.fill(*beat.mutable_telemetry(), kVersionsBytes);
+      beat.mutable_telemetry()->mutable_recordings()->Add(recordings_.begin(), recordings_.end());
     }
   }
 }

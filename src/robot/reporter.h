@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/fading_mean.h"
 #include "robot/camera_period.h"
@@ -23,6 +24,8 @@ struct Archiving {
   Duration behind{};
   std::uint32_t clips_unarchived = 0;
   bool bucket_fails = false;
+  std::uint32_t clips_refused = 0;
+  std::vector<wire::Recording> recordings;
 };
 
 class Reporter {
@@ -76,6 +79,7 @@ class Reporter {
   std::optional<Fix> fix_;
   wire::Radio radio_;
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
+  std::vector<wire::Recording> recordings_;
   Instant next_telemetry_;
   std::uint64_t spun_mm_ = 0;  // That odometry counted while the robot got nowhere.
   std::uint64_t told_changes_ = 0;

@@ -33,12 +33,17 @@ class Clips : public testing::Test {
   void boot() { clipper_.emplace(card_, BootId{7}, settings_, now_, wall()); }
   [[nodiscard]] WallTime wall() const { return WallTime(now_.time_since_epoch() + clock_ahead_); }
   Result<> halt() { return clipper_->begin({now_, wall(), "a halt"}); }
-  Result<> mark() { return clipper_->begin({now_, wall(), "a mark", true}); }
+  Result<> mark() { return clipper_->begin({now_, wall(), "a mark", ClipCause::kMark}); }
+
+  Result<> take_over(bool repeats) {
+    return clipper_->begin({now_, wall(), "taken over", ClipCause::kTakeover, "", repeats});
+  }
 
   void film(Duration time, std::size_t bytes = 2000) {
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kFramePeriod;
       Shot shot{now_};
+      shot.at_work = at_work_;
       shot.image.set_boot(7);
       shot.image.set_frame(now_.time_since_epoch() / kFramePeriod);
       shot.image.set_unix_us(wall().time_since_epoch().count());
@@ -71,6 +76,7 @@ class Clips : public testing::Test {
   Instant now_;
   Duration clock_ahead_ = 500'000h;
   Duration write_takes_ = kFramePeriod;
+  bool at_work_ = true;
   std::optional<Clipper> clipper_;
 };
 
@@ -118,15 +124,15 @@ TEST_F(Clips, EndlessHaltsKeepToTheBudgetThroughRestartsAndLeaveRoomForAMark) {
 // Just under 100 MB are saved there. A halt may use the upper half of a fifth of a day's bytes.
 TEST_F(Clips, KeepTheBudgetThatRelease050Saved) {
   const auto stored = io::open_disk(LEASH_SOURCE_DIR "/tests/release-0.5.0/own-log").value();
-  EXPECT_TRUE(ClipBudget(*stored, 0.99e9, now_, {}).admit(now_, false));
-  EXPECT_FALSE(ClipBudget(*stored, 1.01e9, now_, {}).admit(now_, false));
+  EXPECT_TRUE(ClipBudget(*stored, 0.99e9, now_, {}).admit(now_, ClipCause::kHalt));
+  EXPECT_FALSE(ClipBudget(*stored, 1.01e9, now_, {}).admit(now_, ClipCause::kHalt));
 }
 
 TEST_F(Clips, ALoweredBudgetCutsTheSavingsOfABoardWithNoClock) {
   ClipBudget(card_, 1e9, now_, {}).spend(now_, {}, 1);
   ClipBudget lowered(card_, 1e6, now_, {});
   lowered.spend(now_, {}, 1'000'000);
-  EXPECT_FALSE(lowered.admit(now_, false));
+  EXPECT_FALSE(lowered.admit(now_, ClipCause::kHalt));
 }
 
 TEST_F(Clips, ABoardWithNoClockEarnsItsBudgetOnlyByRunning) {
@@ -268,6 +274,75 @@ TEST_F(Clips, AFailedWriteLosesOnlyItsOwnFrames) {
   ASSERT_TRUE(halt());
   film(20s);
   EXPECT_THAT(kept(), SizeIs(AllOf(Ge(601 - Clipper::kSyncBytes / 2000), Le(600))));
+}
+
+TEST_F(Clips, ARecordingKeepsEachFrameOfWorkUpToItsBudgetThroughRestarts) {
+  settings_.bytes_a_day = 5e6;
+  boot();
+  film(30s);
+  clipper_->record({{1, 6'000'000, "recording"}});
+  film(70s);
+  at_work_ = false;
+  film(30s);
+  EXPECT_THAT(kept(), SizeIs(70s / kFramePeriod));
+  EXPECT_EQ(kept().front(), 30s / kFramePeriod + 1);
+  at_work_ = true;
+  for (int restart = 0; restart < 4; ++restart) {
+    boot();
+    clipper_->record({{1, 6'000'000, "recording"}});
+    film(40s);
+  }
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(5'000'000), Le(6'000'000)));
+  EXPECT_EQ(clipper_->recordings().at(0).bytes_left(), 0);
+  clipper_->record({{1, 6'000'000, "recording"}, {2, 1'000'000, "another"}});
+  film(5s);
+  EXPECT_GE(kept().back(), (now_.time_since_epoch() - 1s) / kFramePeriod);
+  EXPECT_TRUE(halt()) << "the savings are whole";
+}
+
+TEST_F(Clips, ARecordingWaitsForTheArchiveAndPushesOutNoIncident) {
+  settings_ = {.disk_bytes = 16'000'000, .has_archive = true};
+  boot();
+  film(5s);
+  ASSERT_TRUE(mark());
+  film(30s);
+  clipper_->record({{1, 1'000'000'000, "recording"}});
+  film(10min, 5000);
+  EXPECT_EQ(kept().front(), 1);
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(9'000'000)));
+  EXPECT_TRUE(clipper_->recordings().at(0).waits());
+  for (int call = 0; call < 3; ++call) {
+    clipper_->set_wanted_from(log::list_clips(card_)->back().number + 1);
+    film(1min, 5000);
+    EXPECT_FALSE(clipper_->recordings().at(0).waits());
+  }
+  EXPECT_GT(kept().front(), 1);
+  EXPECT_GE(kept().back(), (now_.time_since_epoch() - 1s) / kFramePeriod);
+}
+
+TEST_F(Clips, ARecordingLeavesTheLogItsRoomAndKeepsItsOwnStart) {
+  settings_.disk_bytes = 16'000'000;
+  card_.free = 35'000'000;
+  boot();
+  clipper_->record({{1, 1'000'000'000, "recording"}});
+  film(10s, 5000);
+  EXPECT_EQ(bytes_on_card(), 0);
+  card_.free = 1'000'000'000;
+  film(10min, 5000);
+  EXPECT_LE(kept().front(), 11s / kFramePeriod + 1);
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(8'000'000)));
+}
+
+TEST_F(Clips, AnEndlessTakeoverKeepsToTheBudgetAndLeavesAMarkItsClip) {
+  settings_.bytes_a_day = 50e6;
+  boot();
+  for (int second = 0; second < 600; ++second) {
+    std::ignore = take_over(second > 0);
+    film(1s);
+  }
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(4'000'000), Le(11'000'000)));
+  EXPECT_FALSE(halt());
+  EXPECT_TRUE(mark());
 }
 
 class ClipLink final : public ArchiveLink {

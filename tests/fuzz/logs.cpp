@@ -105,7 +105,7 @@ const Target kClipBudget("clip-budget", 10'000, no_seeds, [](std::string_view in
   disk.create(retention::kClipBudgetName).value()->append(with_checksums(input));
   retention::ClipBudget budget(disk, 1e6, {}, {});
   budget.spend({}, {}, 1'000'000);
-  assert(!budget.admit({}, false));
+  assert(!budget.admit({}, retention::ClipCause::kHalt));
 });
 
 // The input rewrites fields of a sound log, clip and manifest.

@@ -51,7 +51,7 @@ void Control::enter(const Event& event) {
     robot_->pilot().on_report(board_.now(), report);
     whereabouts_.on_tick(robot_->pilot().settings().grid.start_of(report.tick + 1), report);
     plight_.on_report(report, robot_->pilot());
-    recorder_.watch(board_.now(), robot_->pilot());
+    recorder_.watch(board_.now(), robot_->pilot(), report);
     if (obedience_) {
       obedience_->on_report(report, report.local_stop && options_.stop_reason &&
                                         log::is_base_fault(options_.stop_reason()));

@@ -64,7 +64,7 @@ struct RobotOptions {
   std::function<void(double)> on_unseen;         // Whereabouts::unseen_m(), at each event.
   std::function<void(log::Image)> keep_image;    // Of each admitted plan.
   Recorder::Film film;                           // Each frame.
-  Recorder::OnHalt on_halt;                      // That is worth a clip.
+  Recorder::KeepClip keep_clip;                  // Of a halt or a takeover.
   std::function<void(std::string)> on_incident;  // As in Plight.
   std::function<void(const std::optional<robot::Freeze>&)> save_freeze;
   std::function<bool(robot::TimedStop&)> take_timed_stop;
@@ -167,7 +167,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
     jpeg::SharedRaw raw;
   } still_;  // The main camera's newest.
   FrameEncoder encoder_{options_.pixels};
-  Recorder recorder_{options_.keep_image, options_.film, options_.on_halt};
+  Recorder recorder_{options_.keep_image, options_.film, options_.keep_clip};
   std::optional<
       std::tuple<Epoch, wire::Motion, log::Hindrance::Reason, log::Hindrance::Reason, log::Reasons>>
       told_;

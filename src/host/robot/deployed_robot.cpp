@@ -36,6 +36,18 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
   return disk;
 }
 
+std::vector<retention::Quota> quotas_in(const std::vector<wire::Order>& binding) {
+  std::vector<retention::Quota> quotas;
+  for (const wire::Order& order : binding) {
+    if (!orders::records(order)) continue;
+    quotas.push_back({static_cast<std::uint64_t>(orders::id_of(order)),
+                      std::uint64_t{order.record_mb()} * 1'000'000,
+                      fmt::format("recording: {} by {}: {}", orders::id_text(order),
+                                  orders::giver_of(order), order.given().why())});
+  }
+  return quotas;
+}
+
 }  // namespace
 
 Result<> check_pin(const robot::Pin& pin) {
@@ -130,7 +142,8 @@ void DeployedRobot::mark(std::string note) {
   note.resize(std::min(note.size(), kMaxNoteBytes));
   loop_.post([this, note = std::move(note)] {
     const io::Clock& clock = loop_.clock();
-    custodian_.keep_clip({clock.now(), clock.wall(), log::incident_of_mark(note), true});
+    custodian_.keep_clip(
+        {clock.now(), clock.wall(), log::incident_of_mark(note), retention::ClipCause::kMark});
     host_.control()->note_mark(note);
   });
 }
@@ -287,7 +300,8 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   options.measured_m = [this] { return base_.measured_m(); };
   options.archiving = [this] {
     return robot::Archiving{custodian_.behind(loop_.clock().now()), custodian_.clips_unarchived(),
-                            custodian_.bucket_fails()};
+                            custodian_.bucket_fails(), custodian_.clips_refused(),
+                            custodian_.recordings()};
   };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
@@ -295,10 +309,12 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   if (config.custody.clips.disk_bytes > 0) {
     options.film = [this](retention::Shot shot) { custodian_.film(std::move(shot)); };
-    options.on_halt = [this](log::Hindrance::Reason why) {
-      custodian_.keep_clip({loop_.clock().now(), loop_.clock().wall(),
-                            fmt::format("halted: {}", log::describe(why))});
+    options.keep_clip = [this](retention::Incident incident) {
+      incident.at = loop_.clock().now();
+      incident.wall = loop_.clock().wall();
+      custodian_.keep_clip(std::move(incident));
     };
+    options.orders.on_binding = [this](const auto& all) { custodian_.record(quotas_in(all)); };
   }
   options.on_incident = [this](std::string words) { mark(std::move(words)); };
   options.tracker = &tracker_;

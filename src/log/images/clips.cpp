@@ -64,6 +64,16 @@ Result<std::unique_ptr<io::File>> ClipShelf::create(WallTime now) {
                                 static_cast<std::uint32_t>(now.time_since_epoch() / 1s)));
 }
 
+bool ClipShelf::has_room_to_record(std::uint64_t wanted_from) const {
+  const Result<std::vector<ClipFile>> clips = list_clips(disk_);
+  if (!clips || disk_.free_bytes().value_or(0) < kRoomForLog + file_bytes()) return false;
+  std::uint64_t wanted = 0;
+  for (const ClipFile& clip : *clips) {
+    if (clip.number >= wanted_from) wanted += std::max(clip.bytes, kLeastClipCost);
+  }
+  return wanted < bytes_ / 2;
+}
+
 Result<> ClipShelf::leave_room() {
   std::uint64_t free = TRY(disk_.free_bytes());
   if (free < kRoomForLog && !is_bare_) {

@@ -61,6 +61,9 @@ class ClipShelf {
   Result<std::unique_ptr<io::File>> create(WallTime now);
   // Deletes closed files while the disk is nearly full. Fails if it still is.
   Result<> leave_room();
+  // Whether a recording may go on. It leaves half of the shelf to incidents, and must push out no
+  // file from the number `wanted_from` on, neither for the shelf's room nor for the log's.
+  [[nodiscard]] bool has_room_to_record(std::uint64_t wanted_from) const;
 
  private:
   io::Disk& disk_;

@@ -22,13 +22,24 @@ struct ClipSummary {
     all = {std::min(all.from, time), std::max(all.to, time)};
     if (image.frame() == 0) {
       incidents.emplace_back(time, image.incident());
+      due = image.begins_recording() ? due.value_or(time) : time + kClipAfter;
       return;
     }
-    if (frames++ == 0) first = last = time;
-    longest_gap = std::max<Duration>(longest_gap, time - std::exchange(last, time));
+    times.push_back(time);
+  }
+
+  // An incident's first frames may follow those of a recording that has just begun.
+  void finish() {
+    std::ranges::sort(times);
+    for (const WallTime time : std::exchange(times, {})) {
+      if (frames++ == 0) first = last = time;
+      longest_gap = std::max<Duration>(longest_gap, time - std::exchange(last, time));
+    }
   }
 
   Window all{WallTime::max(), WallTime::min()};
+  std::vector<WallTime> times;
+  When due;  // Its last incident calls for the frames until then.
   WallTime first;
   WallTime last;
   Duration longest_gap{};
@@ -44,17 +55,17 @@ class ClipChains {
   // In order of number.
   void add(const ClipFile& file, const ClipSummary& clip) {
     Link& link = links_[{file.boot, file.number}];
-    if (const Link* before = find(file, -1)) link.incident = before->incident;
-    if (!clip.incidents.empty()) link.incident = clip.incidents.back().first;
+    if (const Link* before = find(file, -1)) link.due = before->due;
+    if (clip.due) link.due = clip.due;
     if (clip.frames > 0) link.first_frame = std::min(link.first_frame, clip.first);
   }
 
   // A line, or none.
   [[nodiscard]] std::string what_lacks(const ClipFile& file, const ClipSummary& clip) const {
     if (!clip.is_whole) return "  it is still being written, or was cut short\n";
-    const When incident = find(file, 0)->incident;
-    if (!incident) return "  its clip's start is not here\n";
-    const WallTime end = *incident + kClipAfter;
+    const When due = find(file, 0)->due;
+    if (!due) return "  its clip's start is not here\n";
+    const WallTime end = *due;
     const Link* next = find(file, 1);
     if (clip.frames == 0 || clip.last + kSlack >= end) return "";
     if (next != nullptr && next->first_frame <= end) return "";
@@ -64,7 +75,7 @@ class ClipChains {
 
  private:
   struct Link {
-    When incident;  // The last so far.
+    When due;  // By the last incident so far.
     WallTime first_frame = WallTime::max();
   };
 
@@ -139,6 +150,7 @@ Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window win
     ClipSummary& clip = clips.emplace_back(file, ClipSummary()).second;
     clip.torn_bytes =
         scan_images(disk, file.name, [&](const Image& image, std::uint64_t) { clip.add(image); });
+    clip.finish();
     chains.add(file, clip);
     for (const auto& [time, what] : clip.incidents) unfilmed.strike(file.boot, time, what);
   }

@@ -1,6 +1,7 @@
 #include "ops/fleet/obedience.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <utility>
@@ -60,6 +61,24 @@ bool rolls_on(const RobotState& robot) {
          robot.rates().metres_per_s() == 0 && robot.rates().measured_m_s() > 0;
 }
 
+// One that is too old, or keeps no clips, takes the order and says nothing of a recording.
+void count_recorder(const RobotState& robot, InForce& one) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  const auto own = std::ranges::find(telemetry.recordings(),
+                                     static_cast<std::uint64_t>(orders::id_of(*one.order)),
+                                     &wire::Recording::order);
+  if (own == telemetry.recordings().end()) return one.others.push_back(as_text(robot.name()));
+  ++one.obeying;
+  Recorders& all = one.recorders;
+  if (own->bytes_left() == 0) return void(++all.ended);
+  const auto left = static_cast<double>(own->bytes_left());
+  all.waiting += own->waits() ? 1 : 0;
+  all.mb_left += left / 1e6;
+  const double frame_s = telemetry.frame_period_ms() / 1e3;
+  all.longest_s = std::max<double>(
+      all.longest_s, own->frame_bytes() == 0 ? INFINITY : frame_s * left / own->frame_bytes());
+}
+
 void count_robot(const RobotState& robot, ById& by_id) {
   std::vector<InForce*> binding;
   for (const std::string& id : robot.obeys()) {
@@ -73,6 +92,8 @@ void count_robot(const RobotState& robot, ById& by_id) {
     if (followed != one->order) {
       ++one->overridden;
       one->overriders.insert(orders::id_text(*followed));
+    } else if (orders::records(*one->order)) {
+      count_recorder(robot, *one);
     } else if (orders::holds(*one->order) && rolls_on(robot)) {
       one->others.push_back(as_text(robot.name()));
     } else {
@@ -117,6 +138,10 @@ std::string name_at(const std::string& site, const std::string& node) { return s
 void add_sites_counts(const std::string& site, const InForce& there, InForce& all) {
   all.obeying += there.obeying;
   all.unplaced += there.unplaced;
+  all.recorders.ended += there.recorders.ended;
+  all.recorders.waiting += there.recorders.waiting;
+  all.recorders.mb_left += there.recorders.mb_left;
+  all.recorders.longest_s = std::max(all.recorders.longest_s, there.recorders.longest_s);
   all.overridden += there.overridden;
   all.overriders.insert(there.overriders.begin(), there.overriders.end());
   for (const std::string& robot : there.others) all.others.push_back(name_at(site, robot));

@@ -12,10 +12,19 @@ namespace leash::ops {
 // A relay that is younger may have yet to hear of an order or a robot.
 inline constexpr std::uint64_t kCatchesUpWithinMs = 5000;
 
+// Of the robots that obey an order to record.
+struct Recorders {
+  std::size_t ended = 0;
+  std::size_t waiting = 0;
+  double mb_left = 0;
+  double longest_s = 0;  // Of work, until the last has ended. Infinite while one has yet to begin.
+};
+
 struct InForce {
   const wire::Order* order = nullptr;
   std::size_t obeying = 0;
   std::size_t unplaced = 0;  // Of those. An area binds them for want of a position.
+  Recorders recorders;
   std::vector<std::string> others;
   std::size_t overridden = 0;  // Robots that follow one of these later orders for a model.
   std::set<std::string> overriders;

@@ -20,10 +20,25 @@ std::string first_of(const auto& names) {
                      names.size() > kDisobedientNamed ? " and more" : "");
 }
 
+bool has_ended(const InForce& one) { return one.obeying > 0 && one.recorders.ended == one.obeying; }
+
+std::string recording_in_words(const InForce& one) {
+  if (has_ended(one)) return "Those have spent their budgets, so their recording has ENDED.";
+  const Recorders& all = one.recorders;
+  std::string words = fmt::format("{:.0f} MB are left", std::ceil(all.mb_left));
+  if (std::isfinite(all.longest_s))
+    words += fmt::format(", so it ends after about {} more of work", rough_time(all.longest_s));
+  if (all.ended > 0) words += fmt::format(". It has ended on {}", counted(all.ended, "robot"));
+  if (all.waiting == 0) return words + '.';
+  return fmt::format("{}. It is PAUSED on {}, until the archive takes clips or the disk has room.",
+                     words, counted(all.waiting, "robot"));
+}
+
 std::string count_in_words(const InForce& one) {
   const std::size_t bound = one.obeying + one.others.size();
   std::vector<std::string> parts;
   if (bound > 0) parts.push_back(fmt::format("{} of {} robots obey.", one.obeying, bound));
+  if (orders::records(*one.order) && one.obeying > 0) parts.push_back(recording_in_words(one));
   if (one.overridden > 0) {
     parts.push_back(fmt::format("It is overridden by {} for {}.", first_of(one.overriders),
                                 counted(one.overridden, bound > 0 ? "more robot" : "robot")));
@@ -44,7 +59,7 @@ std::string count_in_words(const InForce& one) {
 const char* standing_of(const InForce& one) {
   if (!one.others.empty()) return "not_obeyed";
   if (one.is_stale || !one.uncounted.empty() || !one.unmatched.empty()) return "unknown";
-  if (one.obeying > 0) return "obeyed";
+  if (one.obeying > 0) return has_ended(one) ? "ended" : "obeyed";
   return one.overridden > 0 ? "overridden" : "binds_none";
 }
 
@@ -159,11 +174,13 @@ std::vector<Finding> judge_orders(const Overview& fleet) {
     if (one.others.empty()) continue;
     findings.push_back(
         {Level::kWarning, "order_not_obeyed",
-         fmt::format(
-             "Order {} ({}) is not known to be obeyed by {}: {}.{}", orders::id_text(*order),
-             as_text(orders::describe_action(*order)), counted(one.others.size(), "robot"),
-             first_of(one.others),
-             orders::holds(*order) ? "" : " A robot that is too old to obey it gets no plans.")});
+         fmt::format("Order {} ({}) is not known to be obeyed by {}: {}.{}",
+                     orders::id_text(*order), as_text(orders::describe_action(*order)),
+                     counted(one.others.size(), "robot"), first_of(one.others),
+                     orders::holds(*order) ? ""
+                     : orders::records(*order)
+                         ? " A robot that is too old, or keeps no clips, drives on."
+                         : " A robot that is too old to obey it gets no plans.")});
   }
   for (const auto& [id, robots] : foreign_orders(fleet)) {
     findings.push_back(

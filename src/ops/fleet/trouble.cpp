@@ -367,6 +367,10 @@ std::vector<std::string> notes_of(const RobotState& robot) {
     notes.push_back(fmt::format("deleted {} before the archive had confirmed them",
                                 counted(telemetry.clips_unarchived(), "clip file")));
   }
+  if (telemetry.clips_refused() > 0) {
+    notes.push_back(fmt::format("lacks {} of an incident or takeover: clips_gb_a_day was spent",
+                                counted(telemetry.clips_refused(), "clip")));
+  }
   if (telemetry.missed_ticks() > 0) {
     notes.push_back(
         fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick")));

@@ -277,6 +277,10 @@ class Operator:
               robots: Sequence[str] | None = None, percent: float | None = None,
               area: Sequence[float] | None = None, wait: bool = False,
               timeout: float = 10) -> _Order: ...
+    def record(self, mb: float, *, why: str, all: bool = False, site: str | None = None,
+               robots: Sequence[str] | None = None, percent: float | None = None,
+               area: Sequence[float] | None = None, timeout: float = 10) -> _Order:
+        """Each robot keeps its frames as clips, until it has kept so many MB."""
     def model(self, version: str, fallback: str = "", force: bool = False, *, why: str,
               all: bool = False, site: str | None = None, robots: Sequence[str] | None = None,
               percent: float | None = None, area: Sequence[float] | None = None,

@@ -137,3 +137,13 @@ def test_commands_that_wait_shut_out_no_hold(estate):
                           "--relay", estate.addresses[0])
     assert wait_for(lambda: len(order(estate, "c1", "list")) == 34, 60)
     order(estate, "c1", "hold", "--all", "--why", "spill")
+
+
+def test_a_customer_records_only_its_own_robots(estate):
+    robots = [estate.robot(name, "clips_mb = 64\n").drives() for name in ("c1/tray", "c2/hidden")]
+    order(estate, "c1", "record", "5", "--site", "c2", "--why", "prank", status=2)
+    order(estate, "c1", "record", "5", "--all", "--why", "training")
+    assert wait_for(lambda: list(estate.folder.glob("c1/**/*.leashclip")), 30)
+    robots[1].drives()
+    with promise():
+        assert not list(estate.folder.glob("c2/**/*.leashclip"))

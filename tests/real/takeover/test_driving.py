@@ -1,4 +1,5 @@
 """leash.Desk, with real relays and robots. tests/sim/persons_test.cpp has the storms."""
+import json
 import signal
 
 import pytest
@@ -198,3 +199,20 @@ def test_the_log_blames_nothing_when_a_person_lets_go(site, open_desk):
     assert "ana had let go of the controls" in site.leash("log", "at", robot.log, last).stdout
     shown = site.leash("log", "show", robot.log).stdout
     assert "no answer yet" not in shown[shown.rindex("person"):], shown
+
+
+def test_a_takeover_is_kept_as_a_clip_from_before_it_until_the_person_stops(site, open_desk):
+    serve(site)
+    robot = site.robot(log="keep_days = 1").drives(1)
+    desk = open_desk(site, robot)
+    desk.take(why="at a kerb", timeout=30)
+    assert reverses(desk, robot, 6)  # For longer than one incident's clip lasts.
+    assert robot.exit() == 0
+    assert site.leash("log", "clips", robot.log).stdout.count("taken over by ana") == 1
+    for ring in robot.log.glob("*.leashimg"):
+        ring.unlink()
+    site.leash("log", "export", robot.log, "--frames", "frames")
+    frames = list(map(json.loads, (site.folder / "frames/frames.jsonl").open()))
+    driven = [int(row["tick"]) for row in robot.logged()]
+    assert frames[0]["tick"] < driven[0] + 15 and frames[-1]["tick"] > driven[-1] - 40
+    assert frames[-1]["frame"] - frames[0]["frame"] == len(frames) - 1

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/hindrance.h"
+
 namespace leash::host {
 namespace {
 
@@ -34,6 +36,8 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
     goal_ = std::make_shared<const std::string>(pilot.goal_image());
   }
   retention::Shot shot{frame.captured, {}, std::move(raws), goal_, robot.is_short_of_air()};
+  shot.at_work = pilot.instruction() != InstructionId{} &&
+                 (pilot.stops() & log::as_set(log::Hindrance::HELD)) == 0;
   log::Image& image = shot.image;
   image.set_boot(static_cast<std::uint64_t>(pilot.settings().boot));
   image.set_frame(static_cast<std::uint64_t>(frame.number));
@@ -57,7 +61,8 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
 }
 
 // A halt that the robot starts under, as the ROS bridge always does, is no incident.
-void Recorder::watch(Instant now, const robot::Pilot& pilot) {
+void Recorder::watch(Instant now, const robot::Pilot& pilot, const guard::Report& report) {
+  look_for_takeover(now, pilot, report.command && report.command->velocity != Velocity{});
   look_for_halt(now, pilot);
   has_started_ = has_filmed_;
   has_run_free_ |= has_filmed_ && halts_ == 0;
@@ -66,7 +71,7 @@ void Recorder::watch(Instant now, const robot::Pilot& pilot) {
 // A clip would only burden a disk that is in trouble, and a parked robot may turn its camera off.
 void Recorder::look_for_halt(Instant now, const robot::Pilot& pilot) {
   using log::Hindrance;
-  if (!on_halt_) return;
+  if (!keep_clip_) return;
   const log::Reasons before = halts_;
   halts_ = (pilot.stops() | log::as_set(pilot.own_hindrance(now))) & ~log::as_set(Hindrance::HELD);
   if (!has_started_) return;
@@ -74,8 +79,22 @@ void Recorder::look_for_halt(Instant now, const robot::Pilot& pilot) {
     // The others may be a start's waits for its base and its stop nodes, which show one by one.
     if (!has_run_free_ && why != Hindrance::LOCAL_STOP && !log::is_base_fault(why)) continue;
     if (why == Hindrance::LOG_FAILED || why == Hindrance::LOG_STALLED) continue;
-    if (why != Hindrance::CAMERA_SILENT || pilot.motion(now) == wire::HALTED) on_halt_(why);
+    if (why != Hindrance::CAMERA_SILENT || pilot.motion(now) == wire::HALTED)
+      keep_clip_({.what = fmt::format("halted: {}", log::describe(why))});
   }
+}
+
+// The clip goes on while the person drives, so a robot that is left standing spends no budget.
+void Recorder::look_for_takeover(Instant now, const robot::Pilot& pilot, bool moves) {
+  constexpr Duration kRepeatPeriod = 1s;
+  const robot::Driver& driver = pilot.driver();
+  const bool repeats = std::exchange(takeover_, driver.takeover) == driver.takeover;
+  if (!keep_clip_ || !driver.is_person()) return;
+  if (repeats && (!moves || now < takeover_told_ + kRepeatPeriod)) return;
+  takeover_told_ = now;
+  keep_clip_({.what = "taken over by " + driver.person,
+              .cause = retention::ClipCause::kTakeover,
+              .repeats = repeats});
 }
 
 void Recorder::on_admitted(std::uint64_t frame) {
