@@ -19,7 +19,6 @@ STOOD = "hubs: a robot stood with no hold of its own site's or the vendor's"
 UNCONFIRMED = "hubs: an order or its lift was not confirmed in time"
 MINORITY = "hubs: an order was confirmed by no more than half of the voters"
 STRANGER = "hubs: another customer's desk drove"
-BINDS_WITHIN_US = 800_000
 CONFIRMED_WITHIN_US = 2_500_000  # A lost zone may take 2 s of that.
 STANDS_AT_MOST_US = 2 * SECOND_US
 
@@ -80,8 +79,9 @@ def check_customer(robot: Robot, holds: list[Hold]) -> None:
         (start, start + lasts) for start, lasts in taken]
     stands_from = math.inf
     for row in robot.motors:
-        if row.source == "plan" and any(
-                hold.confirmed_us + BINDS_WITHIN_US < row.run_us < hold.lifting_us for hold in own):
+        if row.source == "plan" and any(  # Only a running lease may outlast the confirmation.
+                hold.confirmed_us + robot.limits.expire_us < row.run_us < hold.lifting_us
+                for hold in own):
             robot.broke(DROVE, row)
         if (row.source == "plan" or row.trip < 0 or row.run_us < scenario.start_us
                 or any(start <= row.run_us <= end for start, end in excused)
