@@ -25,6 +25,7 @@ As real processes, each fleet on cores of its own:
   loads     the same, on models that name their load, and begin to mix up batches after their proof
   history   two sites, with keepers, ROS, VDA 5050, batches, two radios and an archive, under
             random orders and faults
+  estate    three zones of hubs and pods, with customers, desks and revocations, likewise
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
   drawn-run the first tenth of the drawn fleets
@@ -48,6 +49,7 @@ from doctored import check_cases, check_doctored
 from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
 from draw import draw, tenth
+from estate import check_estate
 from field import FLEETS, check_field
 from doctored_hubs import HUB_CASES
 from doctored_joins import JOIN_CASES
@@ -77,7 +79,8 @@ DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
 DRAWN = ("drawn", "mixed", "stalled", "placed", "pooled")
 SIMULATED = ("doctored", "commands", "released", "sim", "tenth", *DRAWN)
 REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "loads",
-        "served", "batched", "history", *(f"{kind}-run" for kind in DRAWN))
+        "served", "batched", "history", "estate", *(f"{kind}-run" for kind in DRAWN))
+HISTORIES = dict(history=check_history, estate=check_estate)
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")
@@ -145,8 +148,8 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
                 for order in (UPGRADE, UPGRADE[::-1]) if options.older]
     if part in FLEETS:
         return [Job(part, partial(check_field, part, release, scratch, options.seed), 4, 60)]
-    if part == "history":
-        return [Job(part, partial(check_history, release, scratch / str(seed), seed), 2, 200)
+    if part in HISTORIES:
+        return [Job(part, partial(HISTORIES[part], release, scratch / str(seed), seed), 2, 200)
                 for seed in range(options.seed, options.seed + max(1, options.draws // 50))]
     if part in ("served", "batched"):
         return [Job(part, partial(play_served, leash, scratch, options.seed), 6, 60)]

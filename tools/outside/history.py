@@ -4,17 +4,14 @@ Each actor is a thread with random draws of its own. history_judge.py judges the
 """
 
 import contextlib
-import json
 import random
 import shutil
-import subprocess
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from signal import SIGCONT, SIGHUP, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGHUP
 from typing import Any
 
 from deployed import install
@@ -23,43 +20,21 @@ from findings import Findings
 from history_archive import Shelves
 from history_dispatch import Dispatcher
 from history_judge import judge_history
+from history_player import Player, repeat
 from history_record import (FLEET, LIMITS, RELAYS, ROBOTS, ROS, SERVERS, SITES, SPARED, Event,
                             Record)
 from history_region import Region
-from witness import now_us
 
 WARM_UP_S, FAULTS_S, CALM_S = 8, 150, 20
 ARCHIVE_FAULTS_S = 70
 
 
-class History:
+class History(Player):
     def __init__(self, region: Region) -> None:
-        self.region, self.folder = region, region.folder
-        self.addresses = region.machines.addresses
-        self.lock, self.calm, self.over = threading.Lock(), threading.Event(), threading.Event()
-        self.busy: set[str] = set()
+        super().__init__(region)
+        self.region: Region = region
         self.shelves = Shelves(self.folder)
         self.dispatcher = Dispatcher(region, self.event, self.now)
-
-    def now(self) -> float:
-        return (now_us() - self.region.began_us) / 1e6
-
-    @contextlib.contextmanager
-    def event(self, kind: str, **facts: Any) -> Iterator[Event]:
-        event = dict(kind=kind, began=self.now(), ended=None, **facts)
-        yield event
-        event["ended"] = self.now()
-        with self.lock, (self.folder / "history.jsonl").open("a") as file:
-            print(json.dumps(event), file=file)
-
-    def ask(self, kind: str, *words: str | Path, **facts: Any) -> Event:
-        with self.event(kind, words=list(map(str, words)), **facts) as event:
-            done = subprocess.run(
-                self.region.machines.on("desk", self.region.leash.path, *words, "--json"),
-                capture_output=True, text=True, check=False)
-            event.update(status=done.returncode, said=json.loads(done.stdout or "null"),
-                         errors=done.stderr)
-        return event
 
     def order(self, kind: str, *words: str, key: str = "desk", **facts: Any) -> Event:
         return self.ask(kind, "order", *words, "--timeout", "3",
@@ -127,15 +102,6 @@ class History:
                 node.write(b"0\n")
         self.calm.wait(rng.uniform(2, 12))
 
-    @contextlib.contextmanager
-    def claim(self, *names: str) -> Iterator[bool]:
-        with self.lock:
-            mine = set() if self.busy & set(names) else set(names)
-            self.busy |= mine
-        yield bool(mine)
-        with self.lock:
-            self.busy -= mine
-
     def fail(self, names: list[str], most_gap_s: float, rng: random.Random) -> None:
         name, for_s = rng.choice(names), rng.choice([0.05, 0.3, 1, 2, 4, 7])
         how = rng.choice(["kill", "kill", "end", "pause", "cut", "old disk", "empty disk"])
@@ -149,36 +115,6 @@ class History:
                     name != "archive" or self.now() < ARCHIVE_FAULTS_S):
                 self.strike(name, how, for_s)
                 time.sleep(3 * len(disks))
-
-    def strike(self, name: str, how: str, for_s: float) -> None:
-        process = self.region.running[name]
-        with self.event("fault", how=how, victims=[name]) as event:
-            if how == "cut":
-                self.lose([pair for at in self.addresses[name]
-                           for pair in ((at, "all"), ("all", at))], for_s)
-            elif how == "pause":
-                process.send_signal(SIGSTOP)
-                time.sleep(for_s)
-                process.send_signal(SIGCONT)
-            else:
-                event["status"] = self.region.end(name, SIGTERM if how == "end" else SIGKILL)
-                if "." not in name:
-                    self.change_disk(name, how)
-                time.sleep(for_s)
-                self.region.boot(name)
-
-    def change_disk(self, machine: str, how: str) -> None:
-        """An old disk is as the machine's last stop left it, and an empty one as installed."""
-        disk, backups = self.folder / machine, self.folder / "backups" / machine
-        copies = len(list(backups.iterdir()))
-        shutil.copytree(disk, backups / str(copies))
-        if "disk" in how:
-            shutil.rmtree(disk)
-            shutil.copytree(backups / str(copies - 1 if how == "old disk" else 0), disk)
-
-    def lose(self, paths: list[tuple[str, str]], for_s: float) -> None:
-        with self.region.machines.losing(paths):
-            time.sleep(for_s)
 
     def split(self, rng: random.Random) -> None:
         """Cuts off a relay with a server and a robot, or else a whole site."""
@@ -211,16 +147,7 @@ class History:
                           rng.choice([0.3, 2, 4, 11]))
 
     def play(self, seed: int) -> None:
-        def repeat(act: Callable[[random.Random], None], until: threading.Event, role: int) -> None:
-            rng = random.Random(f"{seed} {role}")
-            while not until.is_set():
-                act(rng)
-
-        with self.event("start", began_us=self.region.began_us, seed=seed):
-            for name in self.region.commands:
-                if "." not in name:
-                    shutil.copytree(self.folder / name, self.folder / "backups" / name / "0")
-                self.region.boot(name)
+        self.start(seed)
         time.sleep(WARM_UP_S - 3)
         self.region.leash.must("keys", "revoke", self.region.keyrings / "leeds.toml", "leaver")
         self.install_keyring()
@@ -238,7 +165,8 @@ class History:
         watchers: list[Callable[[random.Random], None]] = [
             self.look, self.list_orders, self.take_stock]
         with ThreadPoolExecutor(len(troubles + watchers) + 1) as pool:
-            actors = [pool.submit(repeat, act, self.calm if act in troubles else self.over, role)
+            actors = [pool.submit(repeat, act, self.calm if act in troubles else self.over,
+                                  f"{seed} {role}")
                       for role, act in enumerate(troubles + watchers)]
             try:
                 time.sleep(FAULTS_S)

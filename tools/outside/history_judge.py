@@ -31,7 +31,8 @@ def judge_wheels(record: Record, machine: str, findings: Findings) -> Counter[st
     logged = {answer for row in (small_table(ticks) if ticks.exists() else [])
               if row["source"] == "plan" and float(row["v"])
               for answer in record.plans(machine, float(row["v"]), float(row["w"]))
-              if SERVERS[answer.server][:2] == (row["server"], row["model_version"])}
+              if record.servers[answer.server][:2] == (row["server"] or row.get("person"),
+                                                       row["model_version"])}
     wheels, plans, lost = record.wheels[machine], set[Answer](), disk_lost(record, machine)
     newest, changed, planned = 0.0, 0.0, Span(0, 0, 0, 0, 0, 0)
     for last, span in pairwise(wheels):
@@ -68,7 +69,7 @@ def judge_wheels(record: Record, machine: str, findings: Findings) -> Counter[st
         if plans.isdisjoint(answers) and span.began > lost:
             expect("P5: the archive lacks a plan, or credits another server", logged & set(answers))
         plans.update(answers)
-    if (len(plans) > 50) != (machine in FLEET) or plans and machine not in FLEET:
+    if (len(plans) > 50) != (machine in record.fleet) or plans and machine not in record.fleet:
         findings.add("sites: a stray drove, or a robot hardly did", f"{machine}: {len(plans)}")
     return Counter(plans=len(plans), batched=sum(plan.rows > 1 for plan in plans))
 
@@ -106,6 +107,13 @@ def judge_recovery(record: Record, restraints: list[Restraint], machine: str,
         fault["how"] == "radio" and fault["victims"] == [machine] for fault in record.of("fault")))
 
 
+def judge_crashes(record: Record, findings: Findings) -> None:
+    for event in record.of("fault", "end"):
+        if event.get("dead") or any(event.get("exits", {}).values()) or event.get(
+                "status") not in (None, 0, -9, -15):
+            findings.add("a node crashed", str(event))
+
+
 def judge_history(record: Record) -> tuple[str, Findings]:
     findings, seen = Findings(), Counter[str]()
     restraints = [*restraints_in(record), *restraints_by_manager(record)]
@@ -122,10 +130,7 @@ def judge_history(record: Record) -> tuple[str, Findings]:
     seen += judge_restraints(record, restraints, findings) + judge_routes(record, findings)
     judge_lists(record, findings)
     seen += judge_status(record, restraints, findings) + judge_archive(record, findings)
-    for event in record.of("fault", "end"):
-        if event.get("dead") or any(event.get("exits", {}).values()) or event.get(
-                "status") not in (None, 0, -9, -15):
-            findings.add("a node crashed", str(event))
+    judge_crashes(record, findings)
     seen["faults"] = len(record.of("fault"))
     return "  ".join(f"{name} {count}" for name, count in seen.items()), findings
 

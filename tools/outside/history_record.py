@@ -69,6 +69,8 @@ class Span(NamedTuple):
 
 
 class Record:
+    robots, fleet, servers = ROBOTS, FLEET, SERVERS
+
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.events: list[Event] = sorted(
@@ -79,15 +81,16 @@ class Record:
         self.wheels = {machine: [
             Span(self._time(began), self._time(ended), *map(float, speeds))
             for began, ended, *speeds in self._lines(f"{machine}.base", "wheels", 6)]
-            for machine in ROBOTS}
+            for machine in self.robots}
         self.ros_states = [(self._time(at), json.loads(text))
                            for at, text in self._lines(f"{ROS}.base", "state", 2)]
         self.vda_states = [(self._time(at), json.loads(text))
                            for at, text in self._lines("broker.manager", "state", 2)]
         self.answers = {machine: sorted(
-            Answer(float(turn), self._time(at), server, float(x), int(rows)) for server in SERVERS
+            Answer(float(turn), self._time(at), server, float(x), int(rows))
+            for server in self.servers
             for at, robot, x, turn, rows in self._lines(f"{server}.model", "answer", 5)
-            if int(robot) == index) for index, machine in enumerate(ROBOTS)}
+            if int(robot) == index) for index, machine in enumerate(self.robots)}
 
     def of(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event["kind"] in kinds]
@@ -126,5 +129,6 @@ class Record:
         return (int(at_us) - self.began_us) / 1e6
 
     def _lines(self, name: str, word: str, fields: int) -> list[list[str]]:
+        path = self.folder / f"{name}.txt"
         return [line.split(" ", fields)[1:] for line in
-                (self.folder / f"{name}.txt").read_text().splitlines() if line.startswith(word)]
+                (path.read_text().splitlines() if path.exists() else []) if line.startswith(word)]

@@ -20,17 +20,43 @@ LOOPBACK_DDS = ("CYCLONEDDS_URI=<General><Interfaces><NetworkInterface address='
                 "</Interfaces></General>")
 
 
-class Region:
+class Deployment:
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.folder, self.leash = folder, Leash(folder / "prefix/bin/leash")
         build(shutil.copytree(HERE / "history", folder / "programs"), folder / "prefix")
         self.machines = Machines(folder, stack)
         self.commands: dict[str, list[str | Path]] = {}  # By MACHINE, or MACHINE.PART.
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.began_us = now_us()
+        module = next(folder.glob("prefix/lib/**/leash/__init__.pyi")).parent.parent
+        self.python = ["env", f"PYTHONPATH={module}:{folder}/prefix/share/leash/examples/robot",
+                       "/usr/bin/python3"]
+
+    def boot(self, name: str) -> None:
+        self.running[name] = self.machines.start(name, name.partition(".")[0], *self.commands[name])
+
+    def end(self, name: str, how: signal.Signals) -> int:
+        self.running[name].send_signal(how)
+        return self.running[name].wait()
+
+    def _add_machine(self, machine: str, interfaces: int = 1) -> str:
+        (self.folder / machine).mkdir()
+        self.machines.add(machine, interfaces)
+        return self.machines.addresses[machine][0]
+
+    def _configure(self, machine: str, role: str, *lines: str) -> Path:
+        config = self.folder / machine / "node.toml"
+        config.write_text("\n".join([*lines, ""]))
+        self.commands[machine] = [self.leash.path, role, config]
+        return config
+
+
+class Region(Deployment):
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        super().__init__(folder, stack)
         self.keyrings = folder / "keyrings"
         self.keyrings.mkdir()
         self.relays: dict[str, list[str]] = {}
-        self.began_us = now_us()
         for site in SITES:
             self._add_site(site)
         self._add_machine("archive")
@@ -51,27 +77,9 @@ class Region:
         for index, machine in enumerate(ROBOTS):
             self._add_robot(index, machine)
 
-    def boot(self, name: str) -> None:
-        self.running[name] = self.machines.start(name, name.partition(".")[0], *self.commands[name])
-
-    def end(self, name: str, how: signal.Signals) -> int:
-        self.running[name].send_signal(how)
-        return self.running[name].wait()
-
-    def _add_machine(self, machine: str, interfaces: int = 1) -> str:
-        (self.folder / machine).mkdir()
-        self.machines.add(machine, interfaces)
-        return self.machines.addresses[machine][0]
-
     def _issue(self, machine: str, site: str, name: str, role: str) -> None:
         self.leash.must("keys", "issue", self.keyrings / f"{site}.toml" if site else self.keyrings,
                         name, "--role", role, "--out", self.folder / machine)
-
-    def _configure(self, machine: str, role: str, *lines: str) -> Path:
-        config = self.folder / machine / "node.toml"
-        config.write_text("\n".join([*lines, ""]))
-        self.commands[machine] = [self.leash.path, role, config]
-        return config
 
     def _add_broker(self) -> None:
         at, config = self._add_machine("broker"), self.folder / "broker/mosquitto.conf"
@@ -125,13 +133,10 @@ class Region:
             "[log]", "folder = 'log'", "images_mb = 0",
             f"archive = '{self.machines.addresses['archive'][0]}:7310'",
             "[limits]", "max_turn_accel = 400", "turn_brake = 400", *base)
-        module = next(self.folder.glob("prefix/lib/**/leash/__init__.pyi")).parent.parent
-        python = ["env", f"PYTHONPATH={module}:{self.folder}/prefix/share/leash/examples/robot",
-                  "/usr/bin/python3"]
         if machine == ROS:
             picture = self.folder / "grey.jpg"
             picture.write_bytes(subprocess.check_output(
-                [*python, "-c", "import os, pretend; os.write(1, pretend.take_picture())"]))
+                [*self.python, "-c", "import os, pretend; os.write(1, pretend.take_picture())"]))
             node: list[str | Path] = ["chrt", "-f", "30", "env", LOOPBACK_DDS,
                                       programs / "ros-node"]
             self.commands[f"{machine}.base"] = [*node, "base", str(self.began_us), picture,
@@ -140,5 +145,5 @@ class Region:
                 self.commands[f"{machine}.{role}"] = [*node, role]
         else:
             self.commands[f"{machine}.base"] = ["chrt", "-f", "45", programs / "keeper"]
-            self.commands[machine] = [*python, HERE / "history/robot.py", config,
+            self.commands[machine] = [*self.python, HERE / "history/robot.py", config,
                                       str(self.began_us), str(index), *["vda"] * (machine == VDA)]

@@ -2,10 +2,13 @@
 
   robot.py CONFIG BEGAN_US INDEX [vda]
 
+A picture's comment has the same two numbers. It prints its restraints whenever they change.
+
 A fleet manager's robot drives along a line 100 m further north. Its x is how far the keeper says
 that the wheels have rolled, and the frame's time takes the speed's place.
 """
 
+import json
 import signal
 import sys
 import time
@@ -18,12 +21,15 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 with leash.Robot(sys.argv[1], leash.keeper_base()) as robot:
     if not managed:
         robot.set_task(f"robot {index}")
-    rolled, captured = 0.0, leash.now()
+    rolled, captured, bound = 0.0, leash.now(), None
     while True:
         time.sleep(0.06)
         last, captured = captured, leash.now()
         if wheels := robot.odometry():
             rolled += wheels.linear_m_s * min(captured - last, 0.1)  # It stood through a freeze.
-        robot.add_frame(captured, take_picture(),
+        if bound != (bound := robot.restraints()):
+            print("restraints", round(leash.now() * 1e6), json.dumps(bound), flush=True)
+        comment = b"\xff\xfe\x00\x12" + f"{index:3} {captured - began:12.6f}".encode()
+        robot.add_frame(captured, take_picture()[:2] + comment + take_picture()[2:],
                         [rolled, 100 + index / 100, 0, captured - began, 0] if managed else
                         [captured - began, index / 100, 0, 0, 0])
