@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/try.h"
+#include "config/document.h"
 #include "lab/records/folder.h"
 
 namespace leash::audit {
@@ -61,12 +62,13 @@ Result<Run> Run::open(const std::vector<fs::path>& dirs) {
     for (const fs::path& earlier : run.dirs_) {
       if (fs::equivalent(dir, earlier, unreadable)) return fail("{} is given twice", dir.string());
     }
-    auto scenario = TRY(lab::load_scenario(records::scenario_file(dir)));
-    if (!run.dirs_.empty() && scenario.text != run.scenario_.text) {
+    const fs::path file = records::scenario_file(dir);
+    if (run.dirs_.empty()) {
+      run.scenario_ = TRY(lab::load_scenario(file));
+    } else if (TRY(config::Document::load(file)).text() != run.scenario_.text) {
       return fail("{} and {} ran different scenarios: give the folders of one run",
                   dirs.front().string(), dir.string());
     }
-    run.scenario_ = std::move(scenario);
     run.dirs_.push_back(dir);
   }
   run.reader_ = TRY(records::Reader::open(dirs));
