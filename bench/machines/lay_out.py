@@ -2,7 +2,7 @@
 """Prints the --place flags that spread a scenario over many machines, one flag a line.
 
     bench/estate.py --times 20 --pod 8 >estate.toml
-    leash run estate.toml --machines ... $(bench/lay_out.py estate.toml 70 15 15) ...
+    leash run estate.toml --machines ... $(bench/machines/lay_out.py estate.toml 70 45 20) ...
 
 The machines come in that order: those of robots, of relays and of servers. A place's robots stay
 together, so their radio and line run beside them, and a packet changes machine once.

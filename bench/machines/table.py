@@ -3,7 +3,8 @@
 
     bench/machines/table.py */out.usage
 
-It takes the seconds that a run of the estate measures, counted from when its physics began.
+Figures are percentages of all processors. `nodes`, `lab` and `other` divide user and kernel time by
+program. By default it takes the seconds that the estate measures, from its first node's start.
 """
 
 import argparse
@@ -35,7 +36,9 @@ def read(file: Path, from_s: float, until_s: float) -> Machine:
         ticks[COUNTED_AS.get(kind, kind)] += total - first["kinds"][kind]
     whole = ticks.total()
     for name, used in (Counter(last["programs"]) - Counter(first["programs"])).items():
-        ticks["nodes" if name in NODES else "lab" if name.startswith("leash") else "other"] += used
+        if name.startswith("leash"):
+            ticks["nodes" if name in NODES else "lab"] += used
+    ticks["other"] = max(0, ticks["user"] + ticks["kernel"] - ticks["nodes"] - ticks["lab"])
     role = " and ".join(sorted({NODES[name] for name in last["programs"] if name in NODES}))
     return Machine(file, role, Counter({key: 100 * used // whole for key, used in ticks.items()}),
                    last["dropped"] - first["dropped"])
