@@ -58,6 +58,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | --- | --- |
 | [How long each command takes](command-times.md) | current |
 | [Making the peers as strong as they can be](peers.md) | current |
+| [The whole estate as real processes](estate-on-machines.md) | current |
 | [What a robot's process costs](robot-cost.md) | current |
 | [Where the time goes: the baseline](where-the-time-goes.md) | current |
 | [Figures from 0.3.0 until just before 0.5.0](figures-0.4.0.md) | history |
