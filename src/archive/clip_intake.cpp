@@ -22,8 +22,11 @@ Result<Reply::Kind> Intake::take_clip(const Offer& offer) {
   const std::string second = log::second_copy_name(offer.name(), digest_of(offer.sha256()));
   if (offer.sha256().empty()) {
     if (TRY(lists_all(offer))) return Reply::LISTED;
-  } else if (offer.part().offset() == 0 && (holds_offer(offer.name()) || holds_offer(second))) {
-    return Reply::CONFIRMED;
+  } else if (offer.part().offset() == 0) {
+    for (const std::string& name : {offer.name(), second}) {
+      segment_.name = name;
+      if (holds_offer(name)) return Reply::CONFIRMED;
+    }
   }
   const std::string& bytes = offer.part().bytes();
   const std::uint64_t offset = offer.part().offset();
@@ -52,10 +55,8 @@ Result<Reply::Kind> Intake::take_clip(const Offer& offer) {
     return fail("{} does not read back with its checksum", offer.name());
   }
   // Either of two that differ may be the damaged one.
-  const bool is_taken = TRY(disk_.size_of(offer.name())).has_value();
-  return disk_.rename(kIncomingClip, is_taken ? second : offer.name()).map([] {
-    return Reply::CONFIRMED;
-  });
+  segment_.name = TRY(disk_.size_of(offer.name())) ? second : offer.name();
+  return disk_.rename(kIncomingClip, segment_.name).map([] { return Reply::CONFIRMED; });
 }
 
 }  // namespace leash::archive

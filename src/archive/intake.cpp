@@ -14,6 +14,8 @@ namespace {
 
 constexpr const char* kIncoming = log::kIncomingName;
 constexpr const char* kUnreadableManifest = log::kUnreadableManifestName;
+// That names over a month of one robot's files.
+constexpr std::uint64_t kComingBackBytes = 250'000;
 
 }  // namespace
 
@@ -32,6 +34,33 @@ void close_old_folders(const std::filesystem::path& root) {
        entry.increment(error)) {
     if (exists(entry->path() / log::kManifestName, error)) io::close_to_others(entry->path());
   }
+}
+
+std::string digest_of(const std::string& sha256) {
+  return boost::algorithm::hex_lower(sha256.substr(0, log::kDigestDigits / 2));
+}
+
+bool only_asks(const Request& request) {
+  return request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();
+}
+
+std::string list_as_coming_back(std::span<const io::FileInfo> files) {
+  std::string list;
+  for (const io::FileInfo& file : files) {
+    if (list.size() < kComingBackBytes) list += fmt::format("{} {}\n", file.name, file.bytes);
+  }
+  return list;
+}
+
+std::string read_coming_back(io::Disk& disk) {
+  const std::uint64_t bytes = disk.size_of(log::kRestoringName).value_or(0).value_or(0);
+  if (bytes == 0) return {};
+  return disk.read(log::kRestoringName, 0, std::min(bytes, kComingBackBytes)).value_or("");
+}
+
+bool is_coming_back(std::string_view list, const io::FileInfo& file) {
+  return (log::parse_segment(file) || log::parse_clip(file)) &&
+         list.find(list_as_coming_back({&file, 1})) != std::string::npos;
 }
 
 Result<Reply::Kind> Intake::take(const Request& request) {
@@ -73,24 +102,22 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   return take_piece("");  // A power cut can leave an empty segment.
 }
 
-Result<bool> Intake::lists(const io::FileInfo& file) {
+Result<bool> Intake::lists(const io::FileInfo& file, std::string_view coming_back) {
   const bool is_clip = log::parse_clip(file).has_value();
   if (!is_clip) TRY(retention::check_segment(file));
-  if (disk_.size_of(file.name).value_or(std::nullopt) != file.bytes) return false;
+  if (disk_.size_of(file.name).value_or(std::nullopt) != file.bytes)
+    return is_coming_back(coming_back, file);
   if (is_clip) return true;
   // A segment that is not in the manifest was never confirmed: it was put here, or a crash came.
   return TRY(manifest())->lists(log::parse_segment(file).value());
 }
 
 Result<bool> Intake::lists_all(const Offer& question) {
+  const std::string coming_back = read_coming_back(disk_);
   for (const Offer::File& other : question.others()) {
-    if (!TRY(lists({other.name(), other.bytes()}))) return false;
+    if (!TRY(lists({other.name(), other.bytes()}, coming_back))) return false;
   }
-  return lists({question.name(), question.bytes()});
-}
-
-std::string Intake::digest_of(const std::string& sha256) {
-  return boost::algorithm::hex_lower(sha256.substr(0, log::kDigestDigits / 2));
+  return lists({question.name(), question.bytes()}, coming_back);
 }
 
 // A segment gets its name last of all, so a name always stands for whole, durable bytes.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "archive/bucket/mirror.h"
 #include "archive/intake.h"
 #include "base/try.h"
 #include "host/common_config.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr std::size_t kDescriptorsOfASession = 3;
 // Beside a socket for each site.
 constexpr std::size_t kOtherDescriptors = 64;
+constexpr std::size_t kBucketsDescriptors = 4 * (Mirror::kCallers + Mirror::kSweepers + 1);
 // They mostly wait for syncs, of which a disk does many at once.
 constexpr std::size_t kDiskThreads = 64;
 // What a file takes on the disk however small it is.
@@ -43,6 +45,7 @@ struct Connection {
   retention::TlsChannel channel;
   io::Claim claim;
   std::filesystem::path folder;
+  Mirror::Visit visit;
   bool proven = false;
   bool closed = false;
   std::unique_ptr<io::Disk> disk;
@@ -72,7 +75,16 @@ ServiceConfig read_service_config(config::Table root) {
   const double gb = static_cast<double>(config.bytes_per_robot_day) / 1e9;
   config.bytes_per_robot_day =
       static_cast<std::uint64_t>(1e9 * root.number("max_gb_per_robot_day", gb, {1, 1e6}));
+  config.bucket = read_bucket(root);
   return config;
+}
+
+std::shared_ptr<Bucket> read_only_bucket(config::Table root) {
+  for (const char* key :
+       {"folder", "hardware", "listen", "keyring", "relays", "max_gb_per_robot_day"})
+    root.has(key);
+  root.require("bucket", R"({ url = "https://s3.example/BUCKET" })");
+  return read_bucket(root);
 }
 
 // A session always waits for exactly one thing, the network, a disk thread or its pause, and ends
@@ -90,6 +102,11 @@ class Service::Sessions {
     volume_.emplace(config_.folder);
     close_old_folders(config_.folder);
     io::listen(acceptor_, TRY(io::resolve_address(config_.listen)));
+    if (config_.bucket) {
+      mirror_.emplace(
+          *config_.bucket, *root_, config_.folder, config_.bucket_times,
+          [this](const std::string& what) { loop_.post([this, what] { warn(what); }); });
+    }
     retention::fit_tunnels(acceptor_.native_handle());
     io::accept_each(acceptor_, [this](io::tcp::socket socket) { greet(std::move(socket)); });
     return acceptor_.local_endpoint().port();
@@ -104,7 +121,8 @@ class Service::Sessions {
   using Handle = std::list<Connection>::iterator;
 
   [[nodiscard]] std::size_t most_sessions() const {
-    const std::size_t taken = std::min(descriptors_, config_.region.size() + kOtherDescriptors);
+    const std::size_t taken = std::min(descriptors_, config_.region.size() + kOtherDescriptors +
+                                                         (mirror_ ? kBucketsDescriptors : 0));
     return std::clamp<std::size_t>((descriptors_ - taken) / kDescriptorsOfASession, 1,
                                    config_.most_sessions);
   }
@@ -152,8 +170,10 @@ class Service::Sessions {
     const std::string& customer = session->claim.identity.site;
     const std::string site =
         config_.region.empty() ? customer : keyring_for(session->claim).site.name;
-    session->folder = config_.folder / site /
-                      folder_name(name.substr(customer.empty() ? 0 : customer.size() + 1));
+    session->visit.folder = (site.empty() ? "" : site + "/") +
+                            folder_name(name.substr(customer.empty() ? 0 : customer.size() + 1)) +
+                            "/";
+    session->folder = (config_.folder / session->visit.folder).parent_path();
     if (Connection* earlier = std::exchange(proven_[session->folder], &*session)) earlier->close();
     session->proven = true;
     listen_to(session);
@@ -186,7 +206,7 @@ class Service::Sessions {
       return answer(session, tl::unexpected(allowed.error()));
     }
     boost::asio::post(disk_threads_, [this, session, request = std::move(request)] {
-      loop_.post([this, session, outcome = take(*session, request)] { answer(session, outcome); });
+      loop_.post([this, session, outcome = serve(*session, request)] { answer(session, outcome); });
     });
   }
 
@@ -214,6 +234,16 @@ class Service::Sessions {
   }
 
   // On a disk thread.
+  Result<Reply::Kind> serve(Connection& session, const Request& request) {
+    if (!mirror_) return take(session, request);
+    return mirror_->serve(session.visit, request, [&](Confirmed& confirmed) {
+      if (session.intake) session.intake->forget_manifest();
+      Result<Reply::Kind> kind = take(session, request);
+      if (kind == Reply::CONFIRMED) confirmed = session.intake->confirmed();
+      return kind;
+    });
+  }
+
   Result<Reply::Kind> take(Connection& session, const Request& request) {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
@@ -223,11 +253,10 @@ class Service::Sessions {
     const bool is_new = !exists(folder, error) && !error;
     if (is_new) TRY(root_->settle("."));  // The archive's own folder may have gone too.
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
-    const bool only_asks =
-        request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();
-    if (only_asks && is_new) return Reply::WANTED;
+    if (only_asks(request) && is_new) return Reply::WANTED;
     session.disk = TRY(io::make_disk(folder));
-    const auto tell = [this, name](const std::string& what) {
+    const auto tell = [this, name, within = session.visit.folder](const std::string& what) {
+      if (mirror_) mirror_->sweep_soon(within);  // It may have kept a file that nobody offers.
       loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
     };
     return session.intake.emplace(*session.disk, tell).take(request);
@@ -237,6 +266,7 @@ class Service::Sessions {
     Reply reply;
     reply.set_kind(outcome.value_or(Reply::REFUSED));
     reply.set_crowded(2 * proven_.size() > most_sessions());
+    reply.set_bucket_fails(mirror_ && mirror_->fails(session->visit.folder));
     if (!outcome) {
       reply.set_why(outcome.error().message);
       warn(fmt::format("refused {}: {}", session->claim.identity.name, reply.why()));
@@ -263,7 +293,9 @@ class Service::Sessions {
   Instant day_ends_ = Instant::min();
   std::list<Connection> sessions_;  // Oldest first.
   io::tcp::acceptor acceptor_{loop_.context()};
-  boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
+  std::optional<Mirror> mirror_;
+  // Last, so that they end first.
+  boost::asio::thread_pool disk_threads_{kDiskThreads + (config_.bucket ? Mirror::kCallers : 0)};
 };
 
 Service::Service(io::Loop& loop, ServiceConfig config, Vouch vouch, io::Warn warn)

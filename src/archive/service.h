@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/bucket/bucket.h"
 #include "config/document.h"
 #include "io/loop.h"
 #include "io/warnings.h"
@@ -26,10 +27,17 @@ struct ServiceConfig {
   std::uint64_t bytes_per_robot_day = 8'000'000'000;
   std::size_t most_sessions = 8000;  // Or as many as there are descriptors for.
   io::Region region;  // In place of `keyring` and `relays`, if the file is a folder of keyrings.
+  // With one, the record outlasts the archive's disk. It is off by default because it needs an
+  // object store. Name one if records must be kept for longer than robots keep them
+  // (journal/archive-bucket.md).
+  std::shared_ptr<Bucket> bucket;
+  BucketTimes bucket_times;
 };
 
 // Also reads the keyring.
 ServiceConfig read_service_config(config::Table root);
+// From the same file, but it needs no other key and reads no keyring.
+std::shared_ptr<Bucket> read_only_bucket(config::Table root);
 
 // It belongs to its loop's thread, and the loop must not run again once it is gone.
 class Service {

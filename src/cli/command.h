@@ -52,6 +52,7 @@ void add_desk(CLI::App& app);
 void add_fake_model(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_log(CLI::App& app);
+void add_log_fetch(CLI::App& app);  // After add_log(). A robot's program does without it.
 void add_robot(CLI::App& app);
 void add_nodes(CLI::App& app);
 

@@ -6,5 +6,5 @@ int main(int argc, char** argv) {
   return run_program(
       "leash", argc, argv,
       {add_sim, add_demo, add_sandbox, add_run, add_audit, add_capacity, add_fake_model, add_robot,
-       add_nodes, add_keys, add_watch, add_order, add_desk, add_log});
+       add_nodes, add_keys, add_watch, add_order, add_desk, add_log, add_log_fetch});
 }

@@ -261,6 +261,11 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
   };
   if (config.region.empty()) show(config.keyring, config.relays);
   for (const auto& [file, keyring] : config.region) show(keyring, keyring.site.relays);
+  if (!config.bucket) return Exit::kWell;
+  if (const auto listed = config.bucket->list(""); !listed)
+    return fail("the bucket at {}: {}", config.bucket->url(), listed.error().message);
+  fmt::print("  keeps everything in the bucket at {} too, which it can list\n",
+             config.bucket->url());
   return Exit::kWell;
 }
 

@@ -50,6 +50,13 @@ Result<std::string> sha256_of(io::Disk& disk, const std::string& name) {
   return checksum.sha256;
 }
 
+std::string sha256_of(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
 Result<Checksum> checksum_of(io::Disk& disk, const std::string& name) {
   constexpr std::size_t kReadBytes = 64 * 1024;
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(),

@@ -32,5 +32,6 @@ struct Checksum {
 Result<Checksum> checksum_of(io::Disk& disk, const std::string& name);
 // Fails at a bad sector.
 Result<std::string> sha256_of(io::Disk& disk, const std::string& name);
+std::string sha256_of(std::string_view bytes);
 
 }  // namespace leash::retention

@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
                  program.c_str(), std::strerror(errno));
     return static_cast<int>(Exit::kBadInput);
   }
-  return run_program(
-      "leash", argc, argv,
-      {add_nodes, add_keys, add_watch, add_order, add_desk, add_log, list_elsewhere});
+  return run_program("leash", argc, argv,
+                     {add_nodes, add_keys, add_watch, add_order, add_desk, add_log, add_log_fetch,
+                      list_elsewhere});
 }

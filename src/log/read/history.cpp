@@ -292,6 +292,7 @@ Result<std::vector<Segment>> list_once(io::Disk& disk) {
   std::vector<std::vector<Segment>> folders;
   for (const auto& part : parts_of(disk)) folders.push_back(TRY(list_history(*part)));
   // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
+  const bool is_restoring = disk.size_of(kRestoringName).value_or(std::nullopt).has_value();
   const std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
@@ -304,6 +305,8 @@ Result<std::vector<Segment>> list_once(io::Disk& disk) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
     history.back().sequel = Sequel::kMissing;
   }
+  if (is_restoring && !history.empty())
+    history.front().doubt = "older records may have yet to come from the bucket";
   if (!folders.empty()) heed_folders(history, folders);
   return history;
 }

@@ -29,11 +29,15 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
 }
 
 Result<Manifest> Manifest::read_file(io::Disk& disk, const std::string& name) {
-  Manifest manifest;
   const std::optional<std::uint64_t> bytes = TRY(disk.size_of(name));
-  if (!bytes) return manifest;
+  if (!bytes) return Manifest();
   if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", name);
-  std::istringstream lines(TRY(disk.read(name, 0, *bytes)));
+  return disk.read(name, 0, *bytes).map(parse);
+}
+
+Manifest Manifest::parse(const std::string& text) {
+  Manifest manifest;
+  std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
     std::uint64_t boot = 0;
@@ -46,15 +50,19 @@ Result<Manifest> Manifest::read_file(io::Disk& disk, const std::string& name) {
   return manifest;
 }
 
-Result<> Manifest::write(io::Disk& disk) const {
+std::string Manifest::text() const {
   std::string text;
   for (const auto& [boot, first, last, records, ticks_run, unix_ms, found] : entries_) {
     text += fmt::format("{:016x} {} {} {} {} {} {:d}\n", static_cast<std::uint64_t>(boot), first,
                         last, records, ticks_run, unix_ms, found);
   }
+  return text;
+}
+
+Result<> Manifest::write(io::Disk& disk) const {
   TRY(disk.remove(kNextManifest));
   const std::unique_ptr<io::File> file = TRY(disk.create(kNextManifest));
-  TRY(file->append(text).and_then([&] { return file->sync(); }));
+  TRY(file->append(text()).and_then([&] { return file->sync(); }));
   return disk.rename(kNextManifest, kManifestName);
 }
 

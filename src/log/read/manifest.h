@@ -16,6 +16,8 @@ inline constexpr const char* kManifestName = "manifest.txt";
 inline constexpr const char* kUnreadableManifestName = "manifest.unreadable";
 // Beside it, the segment that is on its way.
 inline constexpr const char* kIncomingName = "incoming.part";
+// While a folder has it, files have yet to come there from the archive's bucket.
+inline constexpr const char* kRestoringName = "bucket.restoring";
 // An empty file says that the robot has sent a segment, from before that has its name until the
 // manifest lists it. Otherwise it would pass for a boot's end that was copied in by hand.
 inline constexpr std::string_view kSentExtension = ".sent";
@@ -39,19 +41,20 @@ class Manifest {
   static Result<Manifest> read(io::Disk& disk);
   // The same, of just one of its two files.
   static Result<Manifest> read_file(io::Disk& disk, const std::string& name);
+  static Manifest parse(const std::string& text);
+  [[nodiscard]] std::string text() const;
   // Atomic, and durable on return.
   Result<> write(io::Disk& disk) const;
 
   // Reads how far the segment reaches, and its `ending` unless that is given. False if that changes
   // nothing.
   bool add(io::Disk& disk, const Segment& segment, bool found, const Ending* ending = nullptr);
+  bool add(const Entry& added);
   [[nodiscard]] const Entry* find(BootId boot) const;
   [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
 
  private:
-  bool add(const Entry& added);
-
   std::vector<Entry> entries_;
 };
 

@@ -1,0 +1,50 @@
+// One folder of a bucket, which holds a robot's files under the names that they have on the disk.
+#pragma once
+
+#include <span>
+#include <string>
+#include <utility>
+
+#include "archive/bucket/bucket.h"
+#include "log/read/manifest.h"
+
+namespace leash::archive {
+
+// Logs lie at ROBOT/ or at SITE/ROBOT/.
+inline constexpr int kFolderDepth = 2;
+
+// Whether it is named as a segment or a clip.
+bool is_log_file(const io::FileInfo& file);
+// For a segment or clip whose own name is taken by different bytes.
+std::string second_name(const std::string& name, const std::string& sha256);
+
+class Shelf {
+ public:
+  // `folder` is empty, or ends with a slash.
+  Shelf(Bucket& bucket, std::string folder) : bucket_(bucket), folder_(std::move(folder)) {}
+
+  // Only segments, clips and folders, with names that are safe on a disk.
+  Result<Listing> list();
+  Result<std::optional<Object>> head(const std::string& name) {
+    return bucket_.head(folder_ + name);
+  }
+  // Sees that the bucket has the disk's bytes, and returns their checksum. `there` is from head().
+  // If that differs it stays, and the file goes beside it as a second copy.
+  Result<std::string> keep(io::Disk& disk, const std::string& name,
+                           const std::optional<Object>& there);
+  Result<std::string> fetch(const io::FileInfo& file);
+
+  // It lists only what has reached the bucket, so it is not a copy of the disk's.
+  Result<log::Manifest> manifest();
+  // Adds those of `kept` that the disk's manifest lists. One thread at a time may call it.
+  Result<> add_to_manifest(io::Disk& disk, std::span<const log::Segment> kept);
+
+ private:
+  Bucket& bucket_;
+  const std::string folder_;
+};
+
+// The file gets its name only once it is whole and durable.
+Result<> store(io::Disk& disk, const std::string& name, std::string_view bytes);
+
+}  // namespace leash::archive
