@@ -47,7 +47,7 @@ Result<Credentials> read_credentials(const std::filesystem::path& file) try {
     const char* set = std::getenv(boost::to_upper_copy(name).c_str());
     return set != nullptr ? set : "";
   };
-  const Credentials found{value("aws_access_key_id"), value("aws_secret_access_key"),
+  Credentials found{value("aws_access_key_id"), value("aws_secret_access_key"),
                           value("aws_session_token")};
   if (!found.id.empty() && !found.secret.empty()) return found;
   if (file.empty()) return fail("name a file, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
@@ -117,7 +117,7 @@ class S3Bucket final : public Bucket {
   Result<Listing> list(const std::string& folder) override {
     const std::string prefix = settings_.prefix + folder;
     Listing listing;
-    std::multimap<std::string, io::FileInfo> by_time;
+    std::multimap<std::string, io::FileInfo, std::greater<>> by_time;
     for (std::string token;;) {
       // A signature needs the parameters in this order.
       const std::string query =
@@ -141,8 +141,7 @@ class S3Bucket final : public Bucket {
       if (std::exchange(token, page->get("NextContinuationToken", "")) == token || token.empty())
         return fail("its listing breaks off");
     }
-    for (auto file = by_time.rbegin(); file != by_time.rend(); ++file)
-      listing.files.push_back(file->second);
+    for (const auto& [time, file] : by_time) listing.files.push_back(file);
     return listing;
   }
 

@@ -39,7 +39,7 @@ Result<std::string> Shelf::keep(io::Disk& disk, const std::string& name,
   const std::uint64_t size = TRY(disk.size_of(name)).value_or(0);
   if (size > retention::kMaxSegmentBytes) return fail("{} is over 64 MiB", name);
   const std::string bytes = TRY(disk.read(name, 0, size));
-  const std::string sha256 = retention::sha256_of(bytes);
+  std::string sha256 = retention::sha256_of(bytes);
   const auto is_same = [&](const std::optional<Object>& one) {
     return one && one->sha256 == sha256;
   };
