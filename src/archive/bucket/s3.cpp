@@ -24,6 +24,7 @@ namespace tree = boost::property_tree;
 constexpr const char* kChecksumHeader = "x-amz-meta-sha256";
 // Stores turn a request away now and then, and expect it again.
 constexpr int kTries = 3;
+constexpr std::size_t kLongestUrl = 500;
 
 struct Credentials {
   std::string id;
@@ -48,7 +49,7 @@ Result<Credentials> read_credentials(const std::filesystem::path& file) try {
     return set != nullptr ? set : "";
   };
   Credentials found{value("aws_access_key_id"), value("aws_secret_access_key"),
-                          value("aws_session_token")};
+                    value("aws_session_token")};
   if (!found.id.empty() && !found.secret.empty()) return found;
   if (file.empty()) return fail("name a file, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   return fail("{} needs aws_access_key_id and aws_secret_access_key under [default]",
@@ -260,11 +261,12 @@ std::shared_ptr<Bucket> read_bucket(config::Table root) {
   config::Table table = root.table("bucket");
   constexpr const char* kExample = R"("https://s3.example/BUCKET/PREFIX")";
   table.require("url", kExample);
-  const std::string url = table.text("url");
+  std::string url = table.text("url");
+  if (url.size() > kLongestUrl) url.clear();
   // No part of the path begins with a dot, and none needs escaping.
   const std::regex form(R"((https?://[\w.:\[\]-]+/\w[\w.-]*)((/\w[\w.-]*)*)/?)");
   std::smatch parts;
-  if (table.has("url") && (url.size() > 500 || !std::regex_match(url, parts, form)))
+  if (!std::regex_match(url, parts, form) && table.has("url"))
     table.refuse("url", fmt::format("must be like {}, where the prefix is optional", kExample));
   const S3Bucket::Settings settings{parts.str(1), (parts.str(2) + "/").substr(1),
                                     table.text("region", "us-east-1"), table.path("credentials"),
