@@ -258,6 +258,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [An old note overrode a newer master's list of sites](old-note-overrides-newer-master.md) | fixed |
 | [An older keyring undid `retire`](older-keyring-undoes-retire.md) | fixed |
 | [Doubled packets make a relay say that a sound key is wrong](doubled-handshake-blames-key.md) | fixed |
+| [Hubs confirmed a revocation that no disk had](hubs-confirm-unsaved-revocation.md) | fixed |
 | [Issuing a key overwrote another site's key of the same name](issue-overwrites-other-sites-key.md) | fixed |
 | [On a restored keyring, `retire` locked out the nodes that came after the backup](retire-overlooks-nodes-after-restore.md) | fixed |
 | [Reloading a large keyring braked the fleet](large-keyring-reload-brakes.md) | fixed |
@@ -506,6 +507,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A `done` that was a dict passed for absent](done-in-a-dict-is-passed-over.md) | fixed |
 | [A canary's invalid plans were counted against the sound version](canary-failures-counted-for-other-version.md) | fixed |
 | [A failed reload's weights answered under another's name](failed-reload-around-another-drives.md) | fixed |
+| [A lone GPU's error quoted one customer's task to another](batch-error-quotes-other-customer.md) | fixed |
 | [A model that lagged by one call drove robots on each other's plans](lagging-model-crosses-plans.md) | fixed |
 | [A model that wants a bearer token could not be reached over openpi's protocol](bearer-token-refused.md) | fixed |
 | [A model whose name's first address was silent was never reached](model-name-dead-first-address.md) | fixed |
@@ -813,6 +815,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [DDS could warn through a freed object at exit](dds-warnings-freed-at-exit.md) | fixed |
 | [Each new order drove 2 m further on a frozen position](each-new-order-drives-frozen-robot.md) | fixed |
 | [Frames that were too large were called a silent camera](large-frame-called-silent-camera.md) | fixed |
+| [Hubs on an earlier list of voters steered through a hold](hubs-on-an-old-list-of-voters.md) | fixed, but for a hub that is left running and cut off |
 | [Just after a start, `halt()` hid a saved fault](halt-is-none-at-start.md) | fixed |
 | [Long-lived nodes' repeated orders were ignored](programs-of-0.3.0-are-ignored.md) | fixed |
 | [Moving a stopped robot's log folder lifted its limit and stops](moved-folder-lifts-restraints.md) | fixed |

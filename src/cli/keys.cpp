@@ -82,18 +82,20 @@ void add_keys(CLI::App& app) {
   command->add_option("--max-slots", arguments->max_slots, "It borrows no more than these")
       ->transform(slots);
 
-  add("estate",
-      "Make the keyring of an estate, or change its hubs. With no --hub, tell the hubs what it "
-      "revokes",
-      " --hub hub-a.example:7300 --hub hub-b.example:7300",
-      [arguments] {
-        return keys::lock(arguments->keyring).and_then([&] {
-          return keys::set_estate(*arguments);
-        });
-      })
+  command =
+      add("estate",
+          "Make the keyring of an estate, or change its hubs. With no --hub, tell the hubs what it "
+          "revokes",
+          " --hub hub-a.example:7300 --hub hub-b.example:7300", [arguments] {
+            return keys::lock(arguments->keyring).and_then([&] {
+              return keys::set_estate(*arguments);
+            });
+          });
+  command
       ->add_option("--hub", arguments->relays,
                    "HOST:PORT where robots reach a hub; give two of each zone")
       ->allow_extra_args(false);
+  command->add_flag("--force", arguments->force, "Even if under half of the old hubs are kept");
   command =
       add("customer", "Add a site to an estate, with keys and configs for its robots and operator",
           " c1042 tray-1 tray-2 --out customers", on_keyring(keys::add_customer));

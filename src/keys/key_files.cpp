@@ -180,6 +180,8 @@ Result<Keyring> parse_keyring(config::Document document) {
     }
   }
   keyring.hubs = root.texts("hubs");
+  keyring.hubs_changes =
+      static_cast<std::uint32_t>(root.integer("hubs_changes", 0, {0, INT32_MAX}));
   if (root.has("site")) keyring.site = read_site(root.table("site"));
   return document.finish().map([&] { return std::move(keyring); });
 }
@@ -282,6 +284,7 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
       "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n";
   if (!keyring.site.name.empty()) text += fmt::format("site = {{{}}}\n", to_toml(keyring.site));
   if (keyring.is_estate()) text += fmt::format("hubs = [{}]\n", each_in_quotes(keyring.hubs));
+  if (keyring.hubs_changes > 0) text += fmt::format("hubs_changes = {}\n", keyring.hubs_changes);
   text += "nodes = [\n";
   std::map<std::string, Keyring::Node> entries = keyring.nodes;
   for (const std::string& site : keyring.region) {

@@ -95,7 +95,8 @@ struct Keyring {
   // Shared nodes that once had a key for this site, by left_out_entry(), and the newest generation
   // of each that is for other sites alone.
   std::map<std::string, std::uint32_t> left_out;
-  std::vector<std::string> hubs;  // Only an estate's keyring has any: addresses to start from.
+  std::vector<std::string> hubs;   // Only an estate's keyring has any: addresses to start from.
+  std::uint32_t hubs_changes = 0;  // How often that list has been changed.
 
   [[nodiscard]] bool is_estate() const { return !hubs.empty(); }
 };

@@ -1,6 +1,7 @@
 // Raises a HighWaterMark on another thread, so that a slow disk holds up no node.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -29,16 +30,28 @@ class NoteWriter {
     writer_ = std::async(std::launch::async | std::launch::deferred, [this] {
       while (const std::optional<Mark> next = take_waiting()) {
         retry_ = {};
-        const Result<> saved = note_.raise(*next);
+        const Result<> saved = write(*next);
         if (saved) continue;
         warn_(with_state_folder_advice(saved.error()).message);
-        retry_ = keep_trying([this, next] { return note_.raise(*next); });
+        retry_ = keep_trying([this, next] { return write(*next); });
       }
     });
     if (writer_.wait_for(0s) == std::future_status::deferred) writer_.wait();  // No thread started.
   }
 
+  // The last mark that it was given is on disk.
+  [[nodiscard]] bool is_saved() const {
+    const std::lock_guard guard(mutex_);
+    return !is_writing_ && !has_failed_;
+  }
+
  private:
+  Result<> write(const Mark& mark) {
+    Result<> saved = note_.raise(mark);
+    has_failed_ = !saved;
+    return saved;
+  }
+
   std::optional<Mark> take_waiting() {
     const std::lock_guard guard(mutex_);
     is_writing_ = waiting_.has_value();
@@ -47,9 +60,10 @@ class NoteWriter {
 
   const HighWaterMark<Mark> note_;
   const Warn warn_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::optional<Mark> waiting_;
   bool is_writing_ = false;
+  std::atomic<bool> has_failed_ = false;
   std::jthread retry_;
   std::future<void> writer_;  // Last, so that it ends first.
 };

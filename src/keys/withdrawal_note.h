@@ -27,6 +27,7 @@ class WithdrawalNote {
   [[nodiscard]] WithdrawalList read(std::uint32_t secret_id) const;
   // It is written on another thread, which also warns. A list that revokes nothing is left out.
   void write(std::uint32_t secret_id, const WithdrawalList& list);
+  [[nodiscard]] bool is_saved() const { return writer_.is_saved(); }
 
  private:
   struct Mark {

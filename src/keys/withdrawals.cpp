@@ -131,6 +131,13 @@ Keyring HeardWithdrawals::with_heard(Keyring keyring) {
   return keyring;
 }
 
+bool HeardWithdrawals::revokes(const Keyring& keyring, const std::string& name,
+                               std::uint32_t generation) const {
+  const auto names = revoked_.find(secret_id(keyring.secrets.back()));
+  return names != revoked_.end() && names->second.contains(name) &&
+         names->second.at(name) >= generation;
+}
+
 Result<> HeardWithdrawals::check(const Claim& claim) const {
   if (retired_.contains(claim.secret_id)) {
     return fail("its key comes from secret {:08x}, which another relay's keyring has retired",

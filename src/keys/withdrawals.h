@@ -44,6 +44,9 @@ class HeardWithdrawals {
   [[nodiscard]] const WithdrawalList& latest() const { return latest_; }
 
   [[nodiscard]] Result<> check(const Claim& claim) const;
+  // That generation of the entry, under the keyring's newest secret.
+  [[nodiscard]] bool revokes(const Keyring& keyring, const std::string& name,
+                             std::uint32_t generation) const;
 
  private:
   // With what counts against its newest secret.

@@ -77,6 +77,26 @@ Result<std::string> rest_of_config(const fs::path& pattern) {
   return fail("{}: remove `key` and `relays`, since each robot gets its own", pattern.string());
 }
 
+// Any half of the old voters has each confirmed order.
+Result<> change_hubs(const Arguments& arguments, io::Keyring estate,
+                     const std::set<std::string>& hubs) {
+  if (hubs == std::set(estate.hubs.begin(), estate.hubs.end()))
+    return save(arguments.keyring, estate, "Those are its hubs already.");
+  const std::size_t kept =
+      std::ranges::count_if(estate.hubs, [&](auto& hub) { return hubs.contains(hub); });
+  if (2 * kept < estate.hubs.size() && !arguments.force) {
+    return fail(
+        "keep at least half of {}, or confirmed orders may be lost. If those hubs have only moved, "
+        "with their disks, add --force",
+        fmt::join(estate.hubs, ", "));
+  }
+  estate.hubs.assign(hubs.begin(), hubs.end());
+  ++estate.hubs_changes;
+  return save(arguments.keyring, estate,
+              "Stop EVERY hub, copy the keyring to each, and only then start them. A hub that "
+              "runs on with the old list can miss a hold.");
+}
+
 }  // namespace
 
 Result<std::vector<io::Secret>> secrets_to_come(const fs::path& master, const io::Keyring& estate) {
@@ -107,13 +127,15 @@ Result<> tell_hubs(const io::Keyring& estate) {
   const std::vector<std::string> untold = teller.untold();
   if (untold.size() == estate.hubs.size()) {
     return fail(
-        "the keyring is changed, but no hub has answered, so the withdrawn keys STILL WORK. Check "
-        "that UDP reaches {}, and run `leash keys estate` on this keyring to tell them",
+        "the keyring is changed, but no hub has saved its list, so the withdrawn keys STILL WORK, "
+        "or will after a restart. Check "
+        "that UDP reaches {}, and that their disks work, and run `leash keys estate` on this "
+        "keyring to tell them",
         fmt::join(untold, " or "));
   }
-  fmt::print("{} of {} hubs have taken the list of withdrawn keys, and pass it on.\n",
+  fmt::print("{} of {} hubs have saved the list of withdrawn keys, and pass it on.\n",
              estate.hubs.size() - untold.size(), estate.hubs.size());
-  if (!untold.empty()) fmt::print("No answer from {}.\n", fmt::join(untold, ", "));
+  if (!untold.empty()) fmt::print("No word of a save from {}.\n", fmt::join(untold, ", "));
   return {};
 }
 
@@ -128,8 +150,7 @@ Result<> set_estate(const Arguments& arguments) {
     if (!estate.is_estate())
       return fail("{} is a cluster's keyring; an estate needs a file of its own", master.string());
     if (hubs.empty()) return tell_hubs(estate);
-    estate.hubs.assign(hubs.begin(), hubs.end());
-    return save(master, estate, "Copy the keyring to every hub, and restart them one at a time.");
+    return change_hubs(arguments, std::move(estate), hubs);
   }
   if (hubs.empty()) return fail("a new estate needs --hub HOST:PORT, for two hubs of each zone");
   if (fs::exists(root_of(master))) {

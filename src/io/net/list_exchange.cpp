@@ -17,6 +17,7 @@ ListExchange::ListExchange(Endpoint& endpoint) : endpoint_(endpoint) {
 }
 
 void ListExchange::on_keyrings() {
+  endpoint_.withdraw_earlier_voters();
   endpoint_.heard.set_keyring(endpoint_.relay_keys()->keyring);
   if (endpoint_.is_hub()) endpoint_.heard_of_estate.set_keyring(endpoint_.relay_keys()->estate);
   note_estates_list();
@@ -120,7 +121,8 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
     if (!is_cleared(party)) return {std::move(got.replies), withdraws};
     party.cleared = party.offered;
     if (is_archive(session.peer)) {
-      got.replies.push_back(ListTransfer::receipt(*party.offered));
+      if (!estate_note_ || estate_note_->is_saved())
+        got.replies.push_back(ListTransfer::receipt(*party.offered));
     } else if (session.peer.name != endpoint_.relay_keys()->name) {
       endpoint_.has_heard_a_hub = true;
     }

@@ -11,6 +11,8 @@
 
 namespace leash::io {
 
+inline const std::string kVotersEntry = "the list of hubs";  // No node's name has a space.
+
 // A node's socket, keys and counts.
 struct Endpoint {
   Loop& loop;
@@ -22,6 +24,8 @@ struct Endpoint {
   HeardWithdrawals heard;
   HeardWithdrawals heard_of_estate;  // On a hub.
   bool has_heard_a_hub = false;      // Its list.
+  // Of the list of voters that a hub started with, and so goes by.
+  const std::uint32_t voters_changes = is_hub() ? relay_keys()->estate.hubs_changes : 0;
 
   [[nodiscard]] Instant now() const { return loop.clock().now(); }
   // Null on a robot or a server.
@@ -37,6 +41,19 @@ struct Endpoint {
     return is_hub() && !site.empty() ? heard_of_estate : heard;
   }
   [[nodiscard]] bool knows_estate() const { return has_heard_a_hub || relay_keys()->is_only_hub; }
+  // Hubs on an earlier list of voters could agree among themselves, and miss an order. So a hub
+  // withdraws those lists as if they were keys: other hubs pass that on, and so do its servers,
+  // without whose word no restored hub steers.
+  void withdraw_earlier_voters() {
+    if (voters_changes == 0) return;
+    auto& keys = std::get<RelayKeys>(credentials);
+    for (Keyring* ring : {&keys.keyring, &keys.estate})
+      ring->nodes[kVotersEntry].revoked = voters_changes;
+  }
+  [[nodiscard]] bool has_withdrawn_voters() const {
+    return heard.revokes(relay_keys()->keyring, kVotersEntry, voters_changes + 1) ||
+           heard_of_estate.revokes(relay_keys()->estate, kVotersEntry, voters_changes + 1);
+  }
   // For a relay. The secret behind a claim, or why it is refused.
   [[nodiscard]] Result<Secret> admit(const Claim& claim) {
     const wire::Identity& node = claim.identity;
@@ -45,6 +62,11 @@ struct Endpoint {
     if (!is_hub() || node.role == wire::Role::kRelay) return secret;
     if (node.site.empty() && node.name.find('/') != std::string::npos)
       return fail("on a hub, only customers' nodes have a slash in their names");
+    if (!node.site.empty() && has_withdrawn_voters()) {
+      return fail(
+          "the estate's list of hubs has changed since this hub's, so it may miss orders. Install "
+          "the newest keyring of the estate here, and restart this hub");
+    }
     if (!node.site.empty() && !knows_estate()) {
       return fail(
           "this hub has yet to hear from another which keys are revoked. Start another, or if "

@@ -257,8 +257,6 @@ class Pod final : public Logic, private Gpu::Owner {
               bool is_last) {
     const std::size_t rows = run.rows.size();
     tabs_[row.asker].on_outcome(now, run, row, output, took, rack_.usual());
-    // The model's words may quote any row of the batch.
-    if (!output && rows > 1) output.error().message = "the model failed on a batch that held it";
     wire::Envelope message;
     wire::Answer& answer = *message.mutable_answer() = settle(now, row, std::move(output));
     answer.set_waited_us(wire::to_wire(now - row.seat.came - took));

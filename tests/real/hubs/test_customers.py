@@ -1,12 +1,15 @@
 """Hubs serve customers from the files that one command writes, and keep them apart."""
+import random
 import re
 import shutil
 import signal
 import time
+import zlib
 
+import numpy as np
 import pytest
 
-from rig import NUMBERED, SMALL, Kserve, need, now, steady, wait_for
+from rig import NUMBERED, ROOT, SMALL, Kserve, need, now, run, steady, wait_for
 from rig.estate import Estate
 from rig.verdicts import promise
 
@@ -171,3 +174,61 @@ def test_a_pattern_may_begin_with_a_byte_order_mark(estate):
     pattern.write_text(pattern.read_text(), encoding="utf-8-sig", newline="\r\n")
     estate.customer("c1", "tray")
     estate.robot("c1/tray").drives()
+
+
+def test_a_revocation_is_confirmed_only_once_a_hub_has_saved_it(make_site):
+    site = make_site(relays=0, prefix=("env", "LD_PRELOAD=./slow_card.so"))
+    run("gcc", "-shared", "-fPIC", ROOT / "tests/real/restraints/slow_card.c", "-o", "slow_card.so",
+        cwd=site.folder)
+    estate = Estate(site)
+    site.prefix = ()
+    estate.serve(Kserve(by_number).url, SMALL + NUMBERED)
+    estate.customer("c1", "stolen", "tray")
+    stolen, tray = (estate.robot(name).drives() for name in ("c1/stolen", "c1/tray"))
+    site.write("failed", "")
+    unsaved = site.leash("keys", "revoke", "estate.toml", "c1/stolen")
+    assert unsaved.returncode == 2 and "no hub has saved" in unsaved.stderr
+    (site.folder / "failed").unlink()
+    estate.keys("estate")
+    site.write("failed", "")
+    for act in estate.kill, estate.start:
+        for hub in 0, 1:
+            act(hub)
+    restarted = now() + 1  # Its last lease and its stop are over.
+    tray.drives(1, 60)
+    assert says(estate, 0, "refused robot c1/stolen")
+    with promise():
+        assert stolen.metres(restarted) == 0
+
+
+def test_the_error_of_a_lone_gpus_batch_quotes_no_customer_to_another(make_site):
+    mixed, failing = [], False
+
+    def policy(inputs):
+        tasks = next(each for each in inputs.values() if isinstance(each, list))
+        states = inputs["observation/state"].reshape(len(tasks), -1)
+        mixed.append(len(set(tasks)) > 1)
+        time.sleep(0.08)
+        if failing and (len(tasks) > 1 or random.random() < 0.3):
+            return 503, f"no room for {tasks}"
+        return {"actions": np.stack([steady(0.3 + zlib.crc32(task + state.tobytes()) % 1000 / 2500)
+                                     for task, state in zip(tasks, states)])}
+
+    def tells_of_a_batch():
+        said = estate.site.leash("status", estate.addresses[0], "--all",
+                                 "--key", "c1/operator.key").stdout
+        with promise():
+            assert "secret" not in said
+        return "failed on a batch" in said
+
+    estate = Estate(make_site(relays=0), zones=1)
+    estate.serve(Kserve(policy).url, SMALL + "max_batch = 8\n", slots=1)
+    for customer in "c1", "c2":
+        estate.customer(customer, "tray", "tug")
+        for name in "tray", "tug":
+            robot = estate.robot(f"{customer}/{name}", hubs=[0]).drives()
+            if customer == "c2":
+                robot.do("robot.set_task('a secret errand')")
+    need(wait_for(lambda: sum(mixed) > 40, 60), "the customers' frames shared no calls")
+    failing = True
+    need(wait_for(tells_of_a_batch, 40), "no failed batch reached c1's status")

@@ -1,0 +1,80 @@
+"""A hub that goes by an earlier list of voters steers no customer."""
+import shutil
+import signal
+
+from rig import Kserve, now, slow, steady, wait_for
+from rig.estate import Estate
+from rig.verdicts import promise
+
+
+def flags_for(estate, voters):
+    return [word for hub in voters for word in ("--hub", estate.addresses[hub])]
+
+
+def elect(estate, voters, restarted, *flags):
+    estate.keys("estate", *flags_for(estate, voters), *flags)
+    for hub in restarted:
+        estate.kill(hub)
+    for hub in restarted:
+        estate.install(hub)
+        estate.start(hub)
+
+
+def hold(estate, hub):
+    done = estate.site.leash("order", "hold", "--all", "--why", "spill", "--timeout", 30,
+                             "--key", "c1/operator.key", "--relay", estate.addresses[hub])
+    assert done.returncode == 0, done.stderr
+
+
+def check_is_refused(estate, robot, hubs):
+    started = now()
+    robot.start()
+    assert wait_for(lambda: any("list of hubs has changed" in estate.site.said(f"hub-{hub}")
+                                for hub in hubs), 30)
+    refused = now()
+    assert wait_for(lambda: len(robot.ticks(refused)) > 150, 30)
+    with promise():
+        assert robot.metres(started) == 0
+
+
+def test_a_hub_that_runs_on_through_a_change_of_voters_steers_nobody(make_site):
+    estate = Estate(make_site(relays=0), hubs=3, zones=1)
+    refused = estate.site.leash("keys", "estate", "estate.toml", *flags_for(estate, [0]))
+    assert refused.returncode == 2 and "keep at least half" in refused.stderr
+    elect(estate, [0, 1], [0, 1, 2])
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray")
+    robot = estate.robot("c1/tray", hubs=[1]).drives()
+    robot.exit()
+    elect(estate, [0, 2], [0, 2])
+    hold(estate, 0)
+    for hub in 0, 2:
+        estate.hubs[hub].send_signal(signal.SIGSTOP)
+    check_is_refused(estate, robot, [1])
+
+
+def test_hubs_restored_from_before_a_change_of_voters_learn_of_it_from_a_server(make_site):
+    first, later = [0, 3], [1, 2, 4, 5]
+    estate = Estate(make_site(relays=0), hubs=6, zones=3)
+    for hub in later:
+        estate.kill(hub)
+    elect(estate, first, first, "--force")
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray")
+    robot = estate.robot("c1/tray", hubs=first).drives()
+    robot.exit()
+    for hub in first:
+        shutil.copytree(estate.folder / f"hub-{hub}", estate.folder / f"backup-{hub}")
+    elect(estate, first + later, first + later)
+    estate.customer("c2", "cart")
+    estate.robot("c2/cart", hubs=first).drives().exit()  # So the zone's server has met new hubs.
+    hold(estate, 0)
+    for hub in later:
+        estate.hubs[hub].send_signal(signal.SIGSTOP)
+    for hub in first:
+        estate.kill(hub)
+        shutil.rmtree(estate.folder / f"hub-{hub}")
+        shutil.copytree(estate.folder / f"backup-{hub}", estate.folder / f"hub-{hub}")
+    for hub in first:
+        estate.start(hub)
+    check_is_refused(estate, robot, first)
