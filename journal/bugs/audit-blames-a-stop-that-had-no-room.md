@@ -10,7 +10,7 @@ Area: audit. Status: fixed.
 began at 11.5 ms. The robot did what [P4](../../docs/promises.md#what-they-assume) says: a sooner step is a jerk, and a smaller one breaks P3. The audit knew only the rule of 12 ms, and not its stated condition.
 On a base that only knows a timeout, the same shows as a command that is withheld.
 
-**Fix.** In a brake, a stall within the tick excuses it once that stop's stalls pass those that P4 says fit: 36 ms, or 24 ms. The guard is unchanged.
+**Fix.** In a brake, a stall within the tick excuses it once that stop's stalls pass those that P4 says fit: 36 ms, or 24 ms. On a real host the timers see every processor's stalls, so the robot's own commands must be as far behind. The guard is unchanged.
 Letting a slow robot's stop grow by more than 20 ms would save such ticks, but that changes P3.
 
 Each of 40 simulated robots made 40 stops, with random stalls in each:

@@ -253,6 +253,8 @@ TEST(Bounded, OnlyMoreStallsThanAStopHasRoomForExcuseATickOfIt) {
     const auto rows = run.first(source, source == Source::kBrake ? 3s : 4200ms);
     const Duration first = rows->at;
     rows[6].discarded = true;
+    rows[5].sent += 14ms;
+    const Velocity on_time = std::exchange(rows[5].velocity, rows[4].velocity);  // 20 ms more.
     // Each is in the middle of that tick, and counts for half a millisecond more.
     const auto excuses = [&](const std::map<int, Duration>& stalls) {
       run.host.hold_ups.clear();
@@ -267,6 +269,12 @@ TEST(Bounded, OnlyMoreStallsThanAStopHasRoomForExcuseATickOfIt) {
     EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 5ms}})) << "they fit";
     EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {4, 7ms}})) << "none in its tick";
     EXPECT_FALSE(excuses({{-3, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 7ms}})) << "one before it";
+    rows[5].sent -= 3ms;
+    EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 7ms}})) << "it had time left";
+    rows[5].sent += 3ms;
+    rows[5].velocity = on_time;
+    EXPECT_FALSE(excuses({{0, 7ms}, {1, 7ms}, {2, 7ms}, {3, 7ms}, {6, 7ms}}))
+        << "they struck others";
   }
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <cmath>
 #include <optional>
 
 #include "base/time.h"
@@ -42,8 +43,8 @@ class BootTicks {
       silent_until_ = row.tick + 1 + kSilentTicks;
     }
     next_ = row.tick + 1;
-    is_braking_ = row.source == records::Source::kBrake;
-    if (!is_braking_) stop_after_ = row.tick;
+    last_late_ = late;
+    follow_stop(row);
     // It may have reached the base only after the boot had ended.
     last_at_ = std::min(row.at, evidence_.run_time(row.sent));
   }
@@ -57,6 +58,22 @@ class BootTicks {
   }
 
  private:
+  void follow_stop(const Motor& row) {
+    if (row.source != records::Source::kBrake) {
+      stop_after_ = row.tick;
+      stop_from_ = row.velocity;
+      behind_.reset();
+      return;
+    }
+    const auto shed = [&](std::int32_t Velocity::*speed, const guard::AxisLimits& axis) {
+      return from_seconds(std::abs(1.0 * (stop_from_.*speed) - row.velocity.*speed) /
+                          axis.brake_per_s2);
+    };
+    behind_ = row.sent - evidence_.tick_start(boot_, stop_after_) -
+              std::max(shed(&Velocity::linear_um_s, evidence_.limits().linear),
+                       shed(&Velocity::angular_urad_s, evidence_.limits().angular));
+  }
+
   void pass_until(Tick end) {
     for (; next_ < end; ++next_) {
       const bool log_knows = logged_ && next_ < logged_->ticks_run;
@@ -88,15 +105,18 @@ class BootTicks {
 
   // Each stall puts the rest of a stop behind. Once those that P4 allows for are past, any more may
   // cost a tick, since no step may come sooner and P3 lets no stop last longer.
+  // The timers speak for all of a host's processors, so the robot's own commands must show it too.
   [[nodiscard]] bool overtaxes_stop(Tick tick) const {
+    if (!behind_ || tick >= stop_after_ + kSilentTicks) return false;
     const std::string& name = evidence_.robot.name;
     const guard::Limits& limits = evidence_.limits();
     const int fitting = limits.base.only_times_out() || limits.stop_within_um > 0 ? 2 : 3;
     const Span own{start_of(tick), start_of(tick + 1)};
-    return is_braking_ && tick < stop_after_ + kSilentTicks &&
-           evidence_.run.stalled_within(name, own) > 0s &&
-           evidence_.run.stalled_within(name, {start_of(stop_after_), own.to}) >
-               fitting * kOutlasted;
+    const Duration now = evidence_.run.stalled_within(name, own);
+    const Duration all = evidence_.run.stalled_within(name, {start_of(stop_after_), own.to});
+    // Only a base that takes stale commands has any withheld while their tick lasts.
+    if (!limits.base.only_times_out() && last_late_ + now < kTickPeriod - 1ms) return false;
+    return now > 0s && std::min(all, *behind_ + now) > fitting * kOutlasted;
   }
 
   [[nodiscard]] bool excused(Tick tick) const {
@@ -124,8 +144,10 @@ class BootTicks {
   Tick skipped_until_ = 0;
   Tick silent_until_ = kSilentTicks;
   Duration last_at_{};
-  bool is_braking_ = false;  // In its last command.
-  Tick stop_after_ = 0;      // The last that was no step of a brake.
+  Duration last_late_{};
+  Tick stop_after_ = 0;             // The last that was no step of a brake,
+  Velocity stop_from_;              // and its command.
+  std::optional<Duration> behind_;  // In a brake: the last command, against a full brake on time.
 };
 
 void check_lives(const Evidence& evidence, Verdict& verdict) {
