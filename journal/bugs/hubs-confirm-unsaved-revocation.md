@@ -10,4 +10,6 @@ Area: keys. Status: fixed.
 
 **Fix.** The receipt waits until the note is on disk. The key is still refused at once.
 
-**Test.** `test_a_revocation_is_confirmed_only_once_a_hub_has_saved_it`.
+Two hubs that were restored from before a revocation also let that key list later orders, which a robot had brought them. A hub that has not caught up now shows no order, and no robot's name.
+
+**Test.** `test_a_revocation_is_confirmed_only_once_a_hub_has_saved_it`, and `EstateOrders.AHubThatHasNotCaughtUpShowsNoOrderAndNoRobot`.

@@ -276,6 +276,21 @@ TEST_F(EstateOrders, AHubRemembersASilentRobotForAnHourThroughRestarts) {
   EXPECT_THAT(restart_after(21min), testing::IsEmpty());
 }
 
+// It may not know that the caller's key has been revoked.
+TEST_F(EstateOrders, AHubThatHasNotCaughtUpShowsNoOrderAndNoRobot) {
+  ASSERT_TRUE(drives("shop", "a1"));
+  ASSERT_TRUE(holds("shop") && lift("shop", last_).durable() && holds("shop"));
+  board_.run_for(2s);
+  const orders::Errand reading{.roll_call = last_, .history = true};
+  ASSERT_THAT(run("shop", reading).robots, testing::ElementsAre(testing::Key("shop/robot0")));
+  stop(all_);
+  start({"a1", "a2"});
+  const orders::Findings seen = run("shop", reading);
+  EXPECT_TRUE(seen.book.empty() && seen.history.message().entries().empty());
+  EXPECT_THAT(seen.robots, testing::ElementsAre(testing::Key(testing::StartsWith("those at"))));
+  EXPECT_FALSE(seen.caught_up);
+}
+
 TEST_F(EstateOrders, ALostZoneBlocksNothingAndStopsSteering) {
   cut_off({"a1", "a2", "a3"});
   ASSERT_TRUE(holds("shop"));

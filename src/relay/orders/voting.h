@@ -39,6 +39,7 @@ class Voting {
   [[nodiscard]] bool is_hub() const { return !voters_.empty(); }
   [[nodiscard]] bool is_voter() const { return voters_.contains(hubs_.address()); }
   [[nodiscard]] bool is_sure() const { return certainty_.sure() || trusts_; }
+  [[nodiscard]] bool was_sure() const { return certainty_.was_sure() || trusts_; }
   // The voters whose orders it lacks, or may lack.
   [[nodiscard]] std::vector<std::string> awaited(Instant now) const;
   [[nodiscard]] std::string disk_trouble() const;

@@ -79,7 +79,8 @@ void pass_on_gaze(Instant now, Parts& parts, Seat& seat, wire::Envelope& message
   GazeReport& report = *answer.mutable_gaze_report();
   report.set_desk(gaze.desk());
   report.set_finding(look_for(now, parts, seat, robot));
-  if (robot != nullptr) report.set_silent_ms((now - robot->heard()) / 1ms);
+  if (robot != nullptr && report.finding() != GazeReport::NOT_READY)
+    report.set_silent_ms((now - robot->heard()) / 1ms);
   // A standby notes the desk too, so that pictures flow as soon as the robot arrives.
   seat.watched = report.finding() >= GazeReport::STANDBY ? gaze.robot() : "";
   seat.watched_at = now;

@@ -145,6 +145,12 @@ bool OperatorHandler::on_message(Instant now, LinkId link, wire::Envelope& messa
     const int robots = parts_.marshal.call_roll(now, caller.site, request.roll_call(), report);
     allowed.roll_calls.pay(now, robots * (kCallingARobotCosts + Duration(choice_bytes)),
                            kRequestsSavedUp);
+    // It may have been restored from before this key was revoked. With none, all would seem to
+    // obey.
+    if (!caller.site.empty() && !parts_.voting.was_sure() && report.robots_size() > 0) {
+      report.clear_robots();
+      report.add_robots()->set_name("those at a hub that has not caught up");
+    }
   }
   send(now, caller, answer);
   return true;
@@ -197,8 +203,6 @@ void OperatorHandler::answer_for_estate(Instant now, Caller& caller, wire::Order
   parts_.marshal.follow(now);
 
   Voting& voting = parts_.voting;
-  add_orders(request, parts_.estate.gazette(now, caller.site).book(),
-             parts_.estate.history(caller.site), report);
   // A mere order is for the voters. A roll call or a desk must find every hub that has robots.
   const bool needs_robots = request.has_roll_call() ||
                             !(request.audience() != 0 || request.has_give() || request.has_lift());
@@ -210,7 +214,10 @@ void OperatorHandler::answer_for_estate(Instant now, Caller& caller, wire::Order
     report.set_disk_trouble(confirmation.obstacle);
   report.set_catching_up(!voting.is_sure());
   // Until it is sure, it may not know that this key is withdrawn.
-  if (request.account() && voting.is_sure() && !caller.courier.busy())
+  if (!voting.is_sure()) return;
+  add_orders(request, parts_.estate.gazette(now, caller.site).book(),
+             parts_.estate.history(caller.site), report);
+  if (request.account() && !caller.courier.busy())
     report.set_account(parts_.options.account_of(caller.site));
 }
 
