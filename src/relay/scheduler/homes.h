@@ -1,8 +1,10 @@
 // Which pod gets a robot's frames. A robot keeps to one, its home, so that each pod's frames come
 // at a steady beat. Robots drift toward the pods with the least load, and credit follows them.
+// A frame that meets a long queue is passed on to a second pod, so pods side by side act as one.
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/random.h"
 #include "relay/robots/fleet.h"
@@ -18,6 +20,9 @@ namespace leash::relay {
 ServerLink* find_home(Instant now, RobotLink& robot, Pool& pool, Random& random);
 // Call it after each of the robot's calls.
 void consider_moving(Instant now, RobotLink& robot, Pool& pool, Random& random);
+// For the robot's held frame, which is about to go to the `first`.
+std::optional<SecondPod> find_second(Instant now, const RobotLink& robot, const ServerLink& first,
+                                     Pool& pool, Random& random);
 
 // What a relay asks of each pod: what its robots want, in the proportions of their homes.
 class Asks {

@@ -124,11 +124,14 @@ class Pod final : public Logic, private Gpu::Owner {
     const auto planned = static_cast<int>(
         std::clamp<std::size_t>(alone ? 1 : request.planned_rows(), 1, rack_.usual().size()));
     const bool overdrawn = is_overdrawn(from, request);
+    const bool crowded = request.has_longest_queue_us() && idle_ == 0 &&
+                         rack_.price_of(planned) * std::ssize(queue_.rows()) >
+                             Duration(request.longest_queue_us()) * rack_.slots();
     // A robot whose frames hang the model would take one GPU after another.
-    const bool has_room = !(doubted && is_running(from, request.robot())) &&
+    const bool has_room = !crowded && !(doubted && is_running(from, request.robot())) &&
                           (!overdrawn || (has_slack() && !tab.claim.capped));
     view_.overdrawn += overdrawn ? 1 : 0;
-    if (!overdrawn) governor_.on_row(rack_.price_of(planned));
+    if (!overdrawn && !crowded) governor_.on_row(rack_.price_of(planned));
     std::optional<Row> row = admit(now, from, request, has_room);
     if (!row) return;
     if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
