@@ -17,7 +17,7 @@ constexpr double kLongestTurn = 0.47;
 constexpr double kLeadS = 0.3;
 // Of the longest wait. A customer's line or cell holds so few turns that each slow one delays all
 // the rest.
-constexpr double kWaitForAir = 0.5;
+constexpr double kWaitForAir = 0.35;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 // Pinned robots have their servers to themselves if whole turns there give them less than this much
