@@ -1,10 +1,11 @@
 // Loads a real archive, in a process of its own on four cores, with robots that speak its protocol:
 //
 //   log_day /tmp/log 3 500 13
-//   archive_load /tmp/log EMPTY_FOLDER DRIVING BEHIND SECONDS
+//   archive_load /tmp/log EMPTY_FOLDER DRIVING BEHIND SECONDS [CHECKS [ARCHIVE_CONFIG]]
 //
 // Those that drive write 100 MB a day, and call as real robots do. Those that are behind send the
-// log's sealed segments at 64 kB/s, with no end.
+// log's sealed segments at 64 kB/s, with no end. After each, they have CHECKS older ones read back:
+// a robot with no backlog asks for six. The config is read only for its [bucket].
 #include "retention/channel.h"
 
 #include <sched.h>
@@ -19,6 +20,7 @@
 #include "archive/service.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "host/common_config.h"
 #include "io/disk/descriptor.h"
 #include "io/disk/posix_disk.h"
 #include "log/segment.h"
@@ -40,7 +42,8 @@ struct Sample {
   std::string bytes;
 };
 
-std::atomic<std::int64_t> calls, failures, sealed_bytes;
+std::atomic<std::int64_t> calls, failures, sealed_bytes, not_in_bucket;
+int checks_per_segment = 0;
 
 class Caller {
  public:
@@ -75,6 +78,7 @@ class Caller {
   }
 
   std::optional<Request> next_request() {
+    if (checks_due_ > 0) return log_[checks_due_ % segment_].offer;
     if (segment_ == log_.size()) return {};
     const Sample& sample = log_[segment_];
     Request request;
@@ -111,7 +115,12 @@ class Caller {
     retention::Reply reply;
     if (!said || !reply.ParseFromString(*said) || reply.kind() == retention::Reply::REFUSED)
       return hang_up(false);
-    if (reply.kind() == retention::Reply::CONFIRMED) {
+    not_in_bucket += reply.kind() == retention::Reply::NOT_IN_BUCKET;
+    if (checks_due_ > 0) {
+      --checks_due_;
+    } else if (reply.kind() == retention::Reply::CONFIRMED ||
+               reply.kind() == retention::Reply::NOT_IN_BUCKET) {
+      checks_due_ = checks_per_segment;
       sealed_bytes += std::ssize(log_[segment_++].bytes);
       sent_ = 0;
       has_asked_ = false;
@@ -130,6 +139,7 @@ class Caller {
   Duration worst_{};
   std::size_t segment_ = 0;
   std::size_t sent_ = 0;
+  int checks_due_ = 0;
   bool has_asked_ = false;
   std::optional<retention::TlsChannel> channel_;
   io::Timer timer_{loop_, [this] { channel_ ? go_on() : call(); }};
@@ -166,8 +176,12 @@ std::vector<Sample> read_log(const char* folder) {
   return log;
 }
 
-void run(const std::vector<Sample>& log, const char* folder, int driving, int behind, int seconds) {
-  archive::ServiceConfig config{.listen = kAddress, .folder = folder, .keyring = io::new_keyring()};
+void run(const std::vector<Sample>& log, const char* folder, int driving, int behind, int seconds,
+         std::shared_ptr<archive::Bucket> bucket) {
+  archive::ServiceConfig config{.listen = kAddress,
+                                .folder = folder,
+                                .keyring = io::new_keyring(),
+                                .bucket = std::move(bucket)};
   const pid_t archive = fork();
   if (archive == 0) serve(config);
   keep_to_cores(false);
@@ -204,18 +218,23 @@ void run(const std::vector<Sample>& log, const char* folder, int driving, int be
   };
   fmt::print(
       "{} of {} calls failed; the worst driving robot was {:.0f} s behind; backlog {:.1f} MB/s; "
-      "{:.2f} + {:.2f} cores (user, kernel); {} MB of memory\n",
+      "{:.2f} + {:.2f} cores (user, kernel); {} MB of memory; {} replies did not wait for the "
+      "bucket\n",
       failures.load(), calls.load(), to_seconds(worst), mb_s, cores(use.ru_utime),
-      cores(use.ru_stime), use.ru_maxrss / 1000);
+      cores(use.ru_stime), use.ru_maxrss / 1000, not_in_bucket.load());
 }
 
 }  // namespace
 }  // namespace leash
 
 int main(int argc, char** argv) try {
-  if (argc != 6) throw std::invalid_argument("give LOG EMPTY_FOLDER DRIVING BEHIND SECONDS");
-  leash::run(leash::read_log(argv[1]), argv[2], std::stoi(argv[3]), std::stoi(argv[4]),
-             std::stoi(argv[5]));
+  using namespace leash;
+  if (argc < 6 || argc > 8)
+    throw std::invalid_argument(
+        "give LOG EMPTY_FOLDER DRIVING BEHIND SECONDS [CHECKS [ARCHIVE_CONFIG]]");
+  if (argc > 6) checks_per_segment = std::stoi(argv[6]);
+  run(read_log(argv[1]), argv[2], std::stoi(argv[3]), std::stoi(argv[4]), std::stoi(argv[5]),
+      argc > 7 ? or_throw(host::load_config(argv[7], archive::read_only_bucket)) : nullptr);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "archive_load: %s\n", error.what());
   return 2;

@@ -5,6 +5,7 @@
 
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
+#include "log/batches.h"
 #include "log/images/clips.h"
 #include "log/read/history.h"
 #include "log/read/old_formats.h"
@@ -16,6 +17,27 @@ constexpr const char* kIncoming = log::kIncomingName;
 constexpr const char* kUnreadableManifest = log::kUnreadableManifestName;
 // That names over a month of one robot's files.
 constexpr std::uint64_t kComingBackBytes = 250'000;
+// Handing each piece to a disk thread cost more than writing it.
+constexpr std::size_t kGatheredBytes = 7 * retention::kPieceBytes;
+
+// As log::read_ending(), for the damage and the time alone. Parsing every record would take 40% of
+// the archive's time, and an anchor comes each minute.
+log::Ending skim(io::Disk& disk, const log::Segment& segment) {
+  log::BlockScanner blocks(disk, segment.name, 0);
+  std::uint64_t end = 0;
+  for (auto next = blocks.next(); next && *next && (*next)->payload; next = blocks.next()) {
+    if ((*next)->offset > end + 2) break;  // Two zeros lie between blocks.
+    end = (*next)->offset + (*next)->bytes;
+  }
+  log::Ending ending;
+  for (log::BatchScanner tail(disk, segment.name, end - end / 8); tail.next();) {
+    ending.tick = tail.batch().ticks_run();
+    for (const log::Record& record : tail.batch().records()) {
+      if (record.has_anchor()) ending.tick_zero = log::tick_zero_of(record);
+    }
+  }
+  return end + 1 == segment.bytes && ending.tick_zero ? ending : log::read_ending(disk, segment);
+}
 
 }  // namespace
 
@@ -71,6 +93,7 @@ Result<Reply::Kind> Intake::take(const Request& request) {
 
 Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_.reset();
+  gathered_.clear();
   ending_.reset();
   offer_ = offer;
   if (log::parse_clip({offer.name()})) return take_clip(offer);
@@ -120,11 +143,22 @@ Result<bool> Intake::lists_all(const Offer& question) {
   return lists({question.name(), question.bytes()}, coming_back);
 }
 
+bool Intake::gather(const Request& request) {
+  const std::string& piece = request.piece();
+  if (!incoming_ || piece.empty() || piece.size() >= bytes_to_come_ ||
+      gathered_.size() + piece.size() > kGatheredBytes) {
+    return false;
+  }
+  bytes_to_come_ -= piece.size();
+  gathered_ += piece;
+  return true;
+}
+
 // A segment gets its name last of all, so a name always stands for whole, durable bytes.
 Result<Reply::Kind> Intake::take_piece(std::string_view piece) {
   if (piece.size() > bytes_to_come_) return fail("more bytes came than were offered");
   bytes_to_come_ -= piece.size();
-  TRY(incoming_->append(piece));
+  TRY(incoming_->append(std::exchange(gathered_, {}).append(piece)));
   if (bytes_to_come_ > 0) return Reply::WANTED;
 
   TRY(incoming_->sync());
@@ -246,7 +280,7 @@ bool Intake::holds_offer(const std::string& name) {
 
 void Intake::look_for_damage() {
   if (segment_.name != offer_.name()) warn_("kept a second, different copy as " + segment_.name);
-  ending_ = log::read_ending(disk_, segment_);
+  ending_ = skim(disk_, segment_);
   if (ending_->damage.empty()) return;
   warn_(fmt::format("{} came damaged, so check the robot's disk: {}", segment_.name,
                     ending_->damage));

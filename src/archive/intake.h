@@ -51,6 +51,8 @@ class Intake {
 
   // Blocks. An error is a refusal, and the Intake must then be used no more.
   Result<Reply::Kind> take(const Request& request);
+  // Takes a piece with no call to the disk, if it can wait for the next. The reply is then WANTED.
+  bool gather(const Request& request);
   // For when something else may have written it.
   void forget_manifest() { manifest_.reset(); }
   // The file that the last take() confirmed, if it did.
@@ -80,6 +82,7 @@ class Intake {
   std::optional<log::Ending> ending_;      // Of that segment, if it has just come.
   std::optional<log::Manifest> manifest_;  // As it was last read or written.
   std::unique_ptr<io::File> incoming_;
+  std::string gathered_;
   std::uint64_t bytes_to_come_ = 0;
 };
 

@@ -205,13 +205,14 @@ class Service::Sessions {
     if (const Result<> allowed = allow(session->claim, request); !allowed) {
       return answer(session, tl::unexpected(allowed.error()));
     }
+    if (session->intake && session->intake->gather(request)) return answer(session, Reply::WANTED);
     boost::asio::post(disk_threads_, [this, session, request = std::move(request)] {
       loop_.post([this, session, outcome = serve(*session, request)] { answer(session, outcome); });
     });
   }
 
   Result<> allow(const io::Claim& claim, const Request& request) {
-    TRY(key_for(claim));
+    TRY(io::admit(keyring_for(claim), claim));
     TRY(vouch_(claim));
     if (loop_.clock().now() >= day_ends_) {
       day_ends_ = loop_.clock().now() + 24h;

@@ -53,9 +53,12 @@ Result<> Archiver::copy_and_delete(ArchiveLink* archive, bool log_has_ended,
     // The newest copy is the first to go if the archive's disk is replaced or restored. It goes by
     // the size alone, so neither end reads it, and only when there is a call anyway.
     const auto newest = std::find_if_not(sealed.rbegin(), sealed.rend(), is_new);
-    if (newest != sealed.rend() && (has_new || log_has_ended || has_unsent_blocks())) {
+    question_is_due_ |= has_new || log_has_ended || has_unsent_blocks();
+    // That one, and each of a backlog, may take half a minute to send.
+    if (has_open && segments.back().name == open_.name) TRY(send_open(*archive, open_.name));
+    if (newest != sealed.rend() && question_is_due_)
       TRY(copy(*archive, {newest->name, newest->bytes}, false));
-    }
+    question_is_due_ = false;
   }
   // Deleting past one that has to stay leaves a gap, so that is done only for room.
   std::size_t in_turn = expired;

@@ -27,10 +27,10 @@ class Archiver {
 
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
-  // Blocks. A segment that cannot be read holds up no other. It then sends what is new in the open
-  // segment, which counts as sealed if `log_has_ended` and its writer has closed it. After a new
-  // segment, and at the end, it checks its copies. If the archive has lost one, it offers all
-  // again. Once `go_on` says no, it sends only the last sealed segment and the open one.
+  // Blocks. A segment that cannot be read holds up no other. Before and after, it sends what is new
+  // in the open segment, which counts as sealed if `log_has_ended` and its writer has closed it.
+  // After a new segment, and at the end, it checks its copies. If the archive has lost one, it
+  // offers all again. Once `go_on` says no, it sends only the last sealed segment and the open one.
   Result<> run(
       ArchiveLink* archive, bool log_has_ended = false,
       const std::function<bool()>& go_on = [] { return true; });
@@ -87,6 +87,7 @@ class Archiver {
   bool awaits_seal_ = false;
   bool awaits_bucket_ = false;  // Then this run() asks to delete no more.
   bool has_backlog_ = false;
+  bool question_is_due_ = false;
   bool check_is_due_ = false;
   std::uint64_t checks_ = 0;
   bool trusts_sizes_ = true;

@@ -18,6 +18,10 @@ constexpr const char* kSuite = "ECDHE-PSK-CHACHA20-POLY1305";
 // Otherwise the host's openssl.cnf chooses, and P-384 takes 25 times as long.
 constexpr const char* kCurves = "X25519:P-256:P-384";
 constexpr Duration kHandshakeWithin = 10s;
+// That has room for three tries, and leaves an exit the time for another way.
+constexpr Duration kConnectWithin = 4s;
+// Times the link's rate, so that the wait for each reply costs it nothing.
+constexpr double kBurstsAt = 1.25;
 
 // No key serves two protocols.
 unsigned give_key(const io::Secret& node_key, unsigned char* out) {
@@ -90,14 +94,23 @@ auto TlsChannel::within(Duration limit, Done done) {
   };
 }
 
-void TlsChannel::connect(const io::Address& address, Done done) {
+void TlsChannel::connect(const io::Address& address, Done done, const Way& way) {
   close();
   why_.clear();
   error_code seen_by_the_connect;
   stream_.next_layer().open(io::endpoint_of(address).protocol(), seen_by_the_connect);
-  fit_tunnels(stream_.next_layer().native_handle());
+  const int fd = stream_.next_layer().native_handle();
+  fit_tunnels(fd);
+  const int traffic_class = way.is_marked ? IPTOS_CLASS_CS1 : 0;
+  setsockopt(fd, IPPROTO_IP, IP_TOS, &traffic_class, sizeof traffic_class);
+  setsockopt(fd, IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class);
+  // A piece that left as one burst would hold up the next frame for 128 ms at 1 Mbit/s.
+  const auto pace =
+      static_cast<std::uint32_t>(std::min<double>(kBurstsAt * way.bytes_per_s, UINT32_MAX));
+  setsockopt(fd, SOL_SOCKET, SO_MAX_PACING_RATE, &pace, sizeof pace);
+  setsockopt(fd, SOL_SOCKET, SO_BINDTODEVICE, way.interface.data(), way.interface.size());
   stream_.next_layer().async_connect(io::endpoint_of(address),
-                                     within(kHandshakeWithin, std::move(done)));
+                                     within(kConnectWithin, std::move(done)));
 }
 
 void TlsChannel::prove(const io::NodeKey& key, Done done) {
@@ -113,10 +126,6 @@ void TlsChannel::answer(KeyOfClaim key_of, Done done) {
 void TlsChannel::shake_hands(asio::ssl::stream_base::handshake_type side, Done done) {
   error_code seen_by_the_handshake;
   stream_.next_layer().set_option(io::tcp::no_delay(true), seen_by_the_handshake);
-  const int fd = stream_.next_layer().native_handle();
-  const int background = IPTOS_CLASS_CS1;  // Wi-Fi sends this after all other traffic.
-  setsockopt(fd, IPPROTO_IP, IP_TOS, &background, sizeof background);
-  setsockopt(fd, IPPROTO_IPV6, IPV6_TCLASS, &background, sizeof background);
   stream_.async_handshake(side, within(kHandshakeWithin, std::move(done)));
 }
 

@@ -5,6 +5,7 @@
 
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/endian/buffers.hpp>
+#include <cmath>
 
 #include "io/loop.h"
 #include "keys/keys.h"
@@ -14,6 +15,13 @@ namespace leash::retention {
 
 // Keeps a TCP socket's packets within 1,280 bytes both ways, as those of frames are.
 void fit_tunnels(int socket);
+
+// How a robot's packets leave.
+struct Way {
+  std::string interface;  // Empty: the routes choose.
+  bool is_marked = true;  // As background traffic, which Wi-Fi sends after all else.
+  double bytes_per_s = HUGE_VAL;
+};
 
 // It does one thing at a time, and calls back once for each, with an error if the peer takes too
 // long. Destroy it in such a callback, between things, or when its loop will not run again.
@@ -25,8 +33,8 @@ class TlsChannel {
 
   TlsChannel(io::Loop& loop, io::tcp::socket socket, Duration message_within = kMessageWithin);
 
-  // The robot's side. After a failure to connect, another address may be tried.
-  void connect(const io::Address& address, Done done);
+  // The robot's side. After a failure to connect, another address or way may be tried.
+  void connect(const io::Address& address, Done done, const Way& way = {});
   void prove(const io::NodeKey& key, Done done);
   // The archive's side.
   void answer(KeyOfClaim key_of, Done done);

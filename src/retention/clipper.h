@@ -31,7 +31,6 @@ struct Shot {
   // Empty, or one for each camera, the main one first. Where one is not null, it has no JPEG yet.
   std::vector<jpeg::SharedRaw> raws;
   std::shared_ptr<const std::string> goal;  // May be null.
-  bool short_of_air = false;                // The robot's radio was, at the time.
   bool at_work = false;                     // It had a task or a driver, and was not held.
 
   // About the memory that it takes, without the goal.

@@ -189,8 +189,9 @@ void Custodian::keep_image(log::Image image) {
   images_->came.notify_one();
 }
 
+void Custodian::spare_air(Instant now) { air_short_until_ = now + kAirStaysShort; }
+
 void Custodian::film(Shot shot) {
-  if (shot.short_of_air) air_short_until_ = shot.captured + kAirStaysShort;
   shot.image.set_robot(robot_);
   if (clips_) clips_->add(std::move(shot));
 }
@@ -267,7 +268,8 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     const Instant began = io::system_clock().now();
     std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
-      link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped, patience);
+      link = make_link(settings_.archive, key, settings_.bytes_per_s, dropped, patience,
+                       settings_.interfaces);
       clips_unarchived_ = clip_sender.count_unarchived();
     }
     const std::uint64_t checks = archiver.checks();

@@ -28,6 +28,7 @@ struct CustodySettings {
   // 25 to 350 MB a day. It is off by default because it needs a server. Name one if records must be
   // kept for longer than the disk or the robot lasts (journal/archive.md).
   std::string archive;
+  std::vector<std::string> interfaces;  // As in RobotConfig.
   double bytes_per_s = 64'000;
   std::chrono::days keep{};
   std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
@@ -76,6 +77,8 @@ class Custodian {
     return clips_ ? clips_->recordings() : std::vector<wire::Recording>();
   }
   [[nodiscard]] std::uint32_t clips_refused() const { return clips_ ? clips_->refused() : 0; }
+  // Frames are short of air or line, so for a while clips go slowly, and a backlog waits.
+  void spare_air(Instant now);
   void set_key(const io::NodeKey& key);
 
   // These are as in wire::Telemetry, and 0 with no archive.

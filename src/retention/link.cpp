@@ -12,8 +12,9 @@ namespace {
 class TlsLink final : public ArchiveLink {
  public:
   TlsLink(std::string address, io::NodeKey key, double bytes_per_s, const std::stop_token& stop,
-          Duration patience)
+          Duration patience, std::vector<std::string> interfaces)
       : address_(std::move(address)),
+        interfaces_(std::move(interfaces)),
         key_(std::move(key)),
         bytes_per_s_(bytes_per_s),
         on_stop_(stop, [this] { loop_.stop(); }),
@@ -43,18 +44,33 @@ class TlsLink final : public ArchiveLink {
     return outcome;
   }
 
+  // By every way that frames may take. The routes most likely chose the first interface already.
+  Result<> reach(std::span<const io::Address> addresses) {
+    std::vector<std::string> interfaces{""};
+    interfaces.insert(interfaces.end(), interfaces_.rbegin(), interfaces_.rend());
+    Result<> first_failure;
+    for (const bool is_marked : {true, false}) {
+      for (const std::string& interface : interfaces) {
+        for (const io::Address& address : addresses) {
+          const Way way{interface, is_marked, bytes_per_s_};
+          const Result<> connected =
+              await([&](auto done) { channel_.connect(address, done, way); });
+          if (connected) return {};
+          if (first_failure) first_failure = connected;
+        }
+      }
+    }
+    return first_failure;
+  }
+
   Result<> connect() {
     const auto look_up = [&](auto done) {
       lookup_.emplace(address_, [this, done](const io::Lookup::Answer& answer) {
         loop_.post([done, answer] { done(answer); });
       });
     };
-    Result<> connected;
-    for (const io::Address& address : TRY(await<std::vector<io::Address>>(look_up))) {
-      connected = await([&](auto done) { channel_.connect(address, done); });
-      if (connected) break;
-    }
-    TRY(connected);
+    const auto addresses = TRY(await<std::vector<io::Address>>(look_up));
+    TRY(reach(addresses));
     const Result<> proven = await([&](auto done) { channel_.prove(key_, done); });
     if (proven) return {};
     return fail(
@@ -79,6 +95,7 @@ class TlsLink final : public ArchiveLink {
   }
 
   std::string address_;
+  std::vector<std::string> interfaces_;
   io::NodeKey key_;
   double bytes_per_s_;
   bool has_failed_ = false;
@@ -113,8 +130,9 @@ Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> f
 
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
                                        double bytes_per_s, const std::stop_token& stop,
-                                       Duration patience) {
-  return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop, patience);
+                                       Duration patience, std::vector<std::string> interfaces) {
+  return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop, patience,
+                                   std::move(interfaces));
 }
 
 }  // namespace leash::retention

@@ -6,6 +6,7 @@
 #include <span>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "keys/keys.h"
 #include "retention/transfer.h"
@@ -29,9 +30,10 @@ Result<bool> find_unlisted(ArchiveLink& archive, std::span<const io::FileInfo> f
                            const std::function<Result<bool>(const io::FileInfo&)>& on_unlisted);
 
 // Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.
-// `patience` is for each reply.
+// `patience` is for each reply. If the routes' own way gets no answer, it tries `interfaces`.
 std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
                                        double bytes_per_s, const std::stop_token& stop,
-                                       Duration patience = kMessageWithin);
+                                       Duration patience = kMessageWithin,
+                                       std::vector<std::string> interfaces = {});
 
 }  // namespace leash::retention

@@ -411,6 +411,44 @@ TEST_F(RunningRobot, RefillsAnArchiveWhicheverReplyIsLost) {
   }
 }
 
+TEST_F(RunningRobot, SendsItsNewestRecordsBeforeAnyOldSegmentInARefill) {
+  for (const auto& [name, bytes] : files_of(archive)) ASSERT_TRUE(archive.remove(name));
+  drive.run(61s);
+  const auto [name, bytes] = *files_of(robot).rbegin();
+  const log::Segment open = log::parse_segment({name}).value();
+  DirectLink link(archive);
+  link.replies_left = static_cast<int>(1 + bytes.size() / retention::kPieceBytes);
+  ASSERT_FALSE(archiver.run(&link));
+  EXPECT_EQ(archive.size_of(log::segment_name(open.number, open.boot, log::kOpenVariant)).value(),
+            log::read_intact_bytes(robot, name).value());
+}
+
+TEST(Archiving, NotesTheTimeOfALongSegmentAndFindsDamageAnywhereInIt) {
+  io::MemoryDisk robot;
+  log::rig::Drive drive(robot, {.boot = 5});
+  drive.witnessed = false;
+  drive.run(5min);
+  drive.wall_step = 3h;
+  drive.run(6min);
+  const auto [name, bytes] = *files_of(robot).begin();
+  const log::Segment segment = log::parse_segment({name, bytes.size()}).value();
+  const WallTime ends = log::read_ending(robot, segment).time().value();
+  for (const char spoilt : {'-', 'x', '0'}) {
+    std::string sent = bytes;
+    const std::size_t block = sent.find(std::string(2, 0), 5000) + 2;
+    const std::size_t size = sent.find('\0', block) - block;
+    if (spoilt != '-') sent.replace(block, size, size, spoilt == '0' ? '\0' : 'x');
+    put(robot, name, sent);
+    io::MemoryDisk archive;
+    DirectLink link(archive);
+    link.replies_left = static_cast<int>(2 + bytes.size() / retention::kPieceBytes);
+    ASSERT_FALSE(Archiver(robot, kRunning, 24h).run(&link));
+    EXPECT_EQ(link.warnings.size(), spoilt != '-');
+    EXPECT_EQ(log::Manifest::read(archive).value().entries().at(0).unix_ms,
+              ends.time_since_epoch() / 1ms);
+  }
+}
+
 TEST_F(RunningRobot, FindsAnySegmentThatTheArchiveLacksAtItsExit) {
   for (std::uint64_t number = 1; number <= 5; ++number) {
     ASSERT_TRUE(archive.remove(log::segment_name(number, kRunning)));

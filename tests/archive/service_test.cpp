@@ -148,7 +148,7 @@ TEST_F(Archive, ClipsFollowTheLogAndGoFarSlowerWhileTheRadioIsShort) {
       lent(disk), BootId{4},
       {.archive = address, .bytes_per_s = 1e6, .keep = std::chrono::days(30), .period = 500ms}, key,
       [](const std::string&) {});
-  custodian.film({.captured = began, .short_of_air = true});
+  custodian.spare_air(began);
   ASSERT_TRUE(disk.rename("draft", clip));
   const auto has_come = [&] { return exists(config.folder / "pickers:7" / clip); };
   for (int i = 0; i < 6000 && !has_come(); ++i) std::this_thread::sleep_for(10ms);

@@ -151,6 +151,9 @@ void Control::take_frame(const Cameras::Frame& frame) {
     const Result<bool> sent = robot.on_frame(now, whole);
     if (!sent) warn(sent.error().message);
     check_age(now - frame.captured);
+    const bool has_task = robot.pilot().instruction() != InstructionId{};
+    if (options_.on_short_of_air && has_task && robot.is_short_of_air())
+      options_.on_short_of_air(now);
     // An image that is too large must not take later frames over the limit with it.
     std::size_t past_bytes = 0;
     for (const std::string_view image : past) past_bytes += image.size();

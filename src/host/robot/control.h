@@ -70,6 +70,7 @@ struct RobotOptions {
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   std::function<std::optional<double>()> measured_m;  // As in CheckedBase.
   std::function<robot::Archiving()> archiving;
+  std::function<void(Instant)> on_short_of_air;  // At each frame, while it has a task too.
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.

@@ -298,6 +298,7 @@ RobotOptions DeployedRobot::with_hooks(const RobotConfig& config) {
     return fmt::to_string(fmt::join(restraints_.standing(only_at_rest), "; "));
   };
   options.measured_m = [this] { return base_.measured_m(); };
+  options.on_short_of_air = [this](Instant now) { custodian_.spare_air(now); };
   options.archiving = [this] {
     return robot::Archiving{custodian_.behind(loop_.clock().now()), custodian_.clips_unarchived(),
                             custodian_.bucket_fails(), custodian_.clips_refused(),

@@ -198,6 +198,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   config::Table log = root.table("log");
   config.log_folder = log.folder("folder", R"("/var/lib/leash-robot")");
   config.custody = retention::read_custody_settings(log);
+  config.custody.interfaces = config.interfaces;
   config.custody.clips.encoding = options.pixels.best;
   if (root.has("vda5050")) {
     config.vda5050 = vda5050::read_settings(root.table("vda5050"), options.name, options.limits);

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from rig import Kserve, isolate, need, nft, now, run, slow, steady, wait_for
+from rig.archive import Archive
 from rig.network import new_network
 from rig.stalls import Stalls
 
@@ -140,6 +141,43 @@ def test_one_interface_may_have_only_ipv4_and_the_other_only_ipv6(make_site):
         assert wait_for(lambda: carries_frames(other), 30)
         robot.drives()
     assert robot.said().count("attached to") == moves or stalls.any(began, now())
+
+
+def archive_for(vehicle):
+    vehicle.site.issue("robot-1", "robot")
+    return Archive(vehicle.site, "", host=vehicle.addresses["relay"])
+
+
+@pytest.mark.parametrize("dropped", ["iifname wifi", "iifname { wifi, cell } ip dscp != cs0"],
+                         ids=["first radio", "marks"])
+def test_a_log_reaches_the_archive_by_the_way_that_frames_take(make_site, dropped):
+    vehicle = Vehicle(make_site)
+    archive = archive_for(vehicle)
+    nft(f"table inet air {{ chain in {{ type filter hook input priority 0; {dropped} drop; }}; }}")
+    robot = vehicle.site.robot(prefix=vehicle.there, top=BOTH, log=archive.line).drives()
+    assert wait_for(lambda: archive.segments_of(robot), 60)
+
+
+def test_a_backlog_waits_for_frames_on_a_thin_line_though_the_robot_keeps_no_clips(make_site):
+    vehicle = Vehicle(make_site, interfaces=["wifi"])
+    site, archive = vehicle.site, archive_for(vehicle)
+    run(*vehicle.there, "tc", "qdisc", "add", "dev", "wifi", "root", "tbf", "rate", "2mbit",
+        "burst", 3000, "latency", "300ms")
+    robot = site.robot(prefix=vehicle.there, setup=LARGE_FRAMES).drives()
+    for _ in range(3):
+        robot.exit()
+        robot.start(setup=LARGE_FRAMES, prefix=vehicle.there)
+        robot.drives()
+    robot.exit()
+    archive.kill()
+    site.robot_config(robot.name, log=archive.line + "\nclips_mb = 0")
+    robot.start(setup=LARGE_FRAMES, prefix=vehicle.there)
+    robot.drives(1)
+    archive.start()
+    assert wait_for(lambda: any("~open" in path.name for path in archive.segments_of(robot)), 60)
+    assert len(archive.segments_of(robot)) == 2
+    robot.drives().do("robot.set_instruction('')")
+    assert wait_for(lambda: len(archive.segments_of(robot)) == 5, 90)
 
 
 def test_status_names_a_radio_that_hears_but_cannot_send(make_site):

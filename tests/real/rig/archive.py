@@ -8,14 +8,14 @@ from .basics import LEASH, free_port, need, wait_for
 class Archive:
     """A robot sends to it if its `log` has the line `self.line`."""
 
-    def __init__(self, site, more, keyring="keyring.toml", port=None):
-        self.site, self.port = site, port or free_port()
+    def __init__(self, site, more, keyring="keyring.toml", port=None, host="127.0.0.1"):
+        self.site, self.host, self.port = site, host, port or free_port()
         self.folder = site.folder / "archive"
-        self.line = f'archive = "127.0.0.1:{self.port}"'
+        self.line = f'archive = "{host}:{self.port}"'
         pretend = 'hardware = "pretend"\n'
         site.write("archive.toml", f'{pretend}folder = "archive"\nkeyring = "{keyring}"\n'
                                    f"relays = {json.dumps(site.dialled)}\n"
-                                   f'listen = "127.0.0.1:{self.port}"\n{more}\n')
+                                   f'listen = "{host}:{self.port}"\n{more}\n')
         self.start()
 
     def start(self, program=LEASH):
@@ -24,7 +24,7 @@ class Archive:
 
     def listens(self):
         with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+            return probe.connect_ex((self.host, self.port)) == 0
 
     def kill(self):
         self.process.kill()

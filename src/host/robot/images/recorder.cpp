@@ -35,7 +35,7 @@ void Recorder::on_frame(Instant now, WallTime wall, const robot::Robot& robot,
   if (std::exchange(goal_digest_, pilot.goal_digest()) != pilot.goal_digest()) {
     goal_ = std::make_shared<const std::string>(pilot.goal_image());
   }
-  retention::Shot shot{frame.captured, {}, std::move(raws), goal_, robot.is_short_of_air()};
+  retention::Shot shot{frame.captured, {}, std::move(raws), goal_};
   shot.at_work = pilot.instruction() != InstructionId{} &&
                  (pilot.stops() & log::as_set(log::Hindrance::HELD)) == 0;
   log::Image& image = shot.image;
