@@ -135,11 +135,12 @@ class Bucketed : public testing::Test {
 
   log::rig::ScratchFolder scratch;
   std::shared_ptr<MemoryBucket> bucket = std::make_shared<MemoryBucket>();
-  ServiceConfig config{.listen = "127.0.0.1:0",
-                       .folder = scratch.path() / "archive",
-                       .keyring = io::new_keyring(),
-                       .bucket = bucket,
-                       .bucket_times = {.round = 10ms, .patience = 60s, .open_rest = 1h}};
+  ServiceConfig config{
+      .listen = "127.0.0.1:0",
+      .folder = scratch.path() / "archive",
+      .keyring = io::new_keyring(),
+      .bucket = bucket,
+      .bucket_times = {.round = 10ms, .patience = 60s, .alarm = 1h, .open_rest = 1h}};
   const std::filesystem::path folder = config.folder / "picker";
   io::NodeKey key = io::issue_key(config.keyring, "picker", wire::Role::kRobot).value();
   io::MemoryDisk robot;
@@ -207,9 +208,12 @@ TEST_F(Bucketed, AWipedFolderIsNotKnownToBeWholeUntilItIsRestoredAndNothingIsSen
     EXPECT_EQ(link->ask(retention::offer_of({name, bytes.size()})) == Reply::LISTED,
               name != segment_of_boot(5));
   }
-  call(restarted);
-  EXPECT_FALSE(findings_in(folder).unknown.empty());
+  bucket->lists = false;  // So the restore cannot end.
   bucket->gives = true;
+  call(restarted);
+  EXPECT_EQ(restarted.losses(), 0);
+  EXPECT_FALSE(findings_in(folder).unknown.empty());
+  bucket->lists = true;
   EXPECT_TRUE(comes_true([&] { return is_restored(); }));
   EXPECT_TRUE(has_back(1) && has_back(4));
   EXPECT_TRUE(findings_in(folder).empty());
