@@ -165,6 +165,14 @@ void keep_to_cores(bool archives) {
   std::abort();
 }
 
+double busy_s(pid_t process) {
+  clockid_t clock{};
+  timespec time{};
+  clock_getcpuclockid(process, &clock);
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
 std::vector<Sample> read_log(const char* folder) {
   const std::unique_ptr<io::Disk> disk = or_throw(io::open_disk(folder));
   std::vector<Sample> log;
@@ -201,7 +209,9 @@ void run(const std::vector<Sample>& log, const char* folder, int driving, int be
   constexpr int kRampS = 25;
   std::this_thread::sleep_for(kRampS * 1s);
   const std::int64_t bytes_before = sealed_bytes;
+  const double busy_before = busy_s(archive);
   std::this_thread::sleep_for(seconds * 1s);
+  const double cores = (busy_s(archive) - busy_before) / seconds;
   const double mb_s = static_cast<double>(sealed_bytes - bytes_before) / 1e6 / seconds;
   for (io::Loop& loop : loops) loop.stop();
   threads.clear();
@@ -212,16 +222,12 @@ void run(const std::vector<Sample>& log, const char* folder, int driving, int be
   rusage use{};
   kill(archive, SIGKILL);
   wait4(archive, nullptr, 0, &use);
-  const auto cores = [&](timeval time) {
-    return (static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6) /
-           (kRampS + seconds);
-  };
   fmt::print(
       "{} of {} calls failed; the worst driving robot was {:.0f} s behind; backlog {:.1f} MB/s; "
-      "{:.2f} + {:.2f} cores (user, kernel); {} MB of memory; {} replies did not wait for the "
+      "{:.2f} cores; {} MB of memory; {} replies did not wait for the "
       "bucket\n",
-      failures.load(), calls.load(), to_seconds(worst), mb_s, cores(use.ru_utime),
-      cores(use.ru_stime), use.ru_maxrss / 1000, not_in_bucket.load());
+      failures.load(), calls.load(), to_seconds(worst), mb_s, cores, use.ru_maxrss / 1000,
+      not_in_bucket.load());
 }
 
 }  // namespace
