@@ -94,9 +94,15 @@ class Client final : public Endpoint {
 
   void on_frame(wire::Frame& frame) {
     const Instant captured = wire::to_instant(frame.captured_us());
-    std::erase_if(asked_, [&](const auto& request) {
+    failures_ += std::erase_if(asked_, [&](const auto& request) {
       return request.second.captured + group_.limits.accept_within <= now_;
     });
+    if (settings_.backoff_s > 0 && std::cmp_greater_equal(failures_, settings_.patience)) {
+      failures_ = 0;
+      asked_.clear();
+      const Duration rest = from_seconds(settings_.backoff_s * random_.uniform(0.5, 1.5));
+      return relay_.want_frames_from(in_turn_from(captured + rest));
+    }
     const Backend* backend = choose();
     if (backend == nullptr || std::ssize(asked_) >= settings_.in_flight ||
         std::cmp_greater_equal(connection(backend->link)->unfinished(now_), settings_.uploads)) {
@@ -142,6 +148,7 @@ class Client final : public Endpoint {
     if (call.header.lacks_batcher) {
       shunned_until_[request.mapped().balancer] = now + from_seconds(settings_.shun_s);
     }
+    failures_ = plan ? 0 : failures_ + 1;
     if (plan) {
       planned_from_ = std::max(planned_from_, request.mapped().captured);
       latency_ += (now - request.mapped().captured - latency_) / 8;
@@ -173,6 +180,8 @@ class Client final : public Endpoint {
   std::map<std::uint64_t, Asked> asked_;
   std::map<lab::NodeIndex, Instant> shunned_until_;
   std::uint64_t requests_ = 0;
+  std::size_t failures_ = 0;  // Requests in a row that were refused, or not answered in time.
+  Random random_{stable_hash("backoff", setup_.scenario.nodes[setup_.node].seed)};
   double owed_frames_ = 0;  // What a stride has beyond whole frames adds up here.
   Instant planned_from_ = Instant::min();
   Duration latency_ = 250ms;  // From a capture until its reply.

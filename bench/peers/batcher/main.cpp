@@ -33,6 +33,8 @@ void add_settings(CLI::App& app, Settings& to) {
   add("--window-kb", to.window_kb, 1, 1e6, "The most bytes that it has unacknowledged");
   app.add_option("--resend", to.resend, "1: after a refusal, a moving robot sends its next frame");
   add("--stale-ms", to.stale_ms, 1, 1e4, "Every node drops a request whose frame is this old");
+  add("--backoff-s", to.backoff_s, 0, 1e4, "A robot whose requests fail rests for about so long");
+  add("--patience", to.patience, 1, 100, "Once so many have failed in a row");
   add("--cycle-s", to.cycle_s, 1, 1e4, "Robots take turns in a cycle of this length");
   add("--turn-share", to.turn_share, 0.01, 1, "The share of a cycle that a turn lasts");
   app.add_option("--spread", to.spread,

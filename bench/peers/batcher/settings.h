@@ -14,6 +14,8 @@ struct Settings {
   int window_kb = 64;
   bool resend = false;
   int stale_ms = 400;
+  double backoff_s = 0;
+  int patience = 2;
   double cycle_s = 20;
   double turn_share = 1;
   bool spread = false;
