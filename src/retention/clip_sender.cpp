@@ -12,10 +12,18 @@ namespace leash::retention {
 Result<bool> ClipSender::run(ArchiveLink& archive, const std::function<bool()>& go_on) {
   const std::vector<log::ClipFile> clips = TRY(log::list_clips(disk_));
   Result<> trouble;  // A file's own.
+  // Asking again has both ends read the file, so it waits for the archive's word.
+  if (const Reply last = archive.last_reply();
+      last.kind() != Reply::REFUSED && !last.bucket_fails()) {
+    for (auto& [name, state] : states_)
+      state = state == State::kNotInBucket ? State::kWanted : state;
+  }
   while (true) {
     for (const log::ClipFile& clip : clips) {
       State& state = states_[clip.name];
-      const auto is_settled = [&] { return state == State::kHeld || state == State::kSkipped; };
+      const auto is_settled = [&] {
+        return state == State::kHeld || state == State::kSkipped || state == State::kNotInBucket;
+      };
       // One that has been closed since the listing may have grown.
       if (is_settled() || clip.bytes == 0 || clip.is_second_copy() ||
           disk_.being_written(clip.name) || TRY(disk_.size_of(clip.name)) != clip.bytes) {
@@ -91,6 +99,11 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
     state = State::kSkipped;
     return why;
   };
+  const auto settles = [&](Reply::Kind reply) {
+    if (reply == Reply::WANTED || reply == Reply::APPENDED) return false;
+    state = reply == Reply::NOT_IN_BUCKET ? State::kNotInBucket : State::kHeld;
+    return true;
+  };
   if (offer_.offer().name() != clip.name) {
     const io::FileInfo file{clip.name, clip.bytes};
     if (state == State::kNew) {
@@ -101,10 +114,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
     const Checksum checksum = TRY(checksum_of(disk_, clip.name).map_error(skip));
     Request offer = offer_of(file, checksum.sha256);
     // The archive may have it from before a sector went bad.
-    if (TRY(archive.ask(checksum.bad_sector ? offer_of(file) : offer)) != Reply::WANTED) {
-      state = State::kHeld;
-      return {};
-    }
+    if (settles(TRY(archive.ask(checksum.bad_sector ? offer_of(file) : offer)))) return {};
     if (std::exchange(state, State::kWanted) == State::kDoubted) ++losses_;
     offer_ = std::move(offer);
     sent_ = 0;
@@ -116,7 +126,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
   const Reply::Kind reply = TRY(archive.ask(request));
   sent_ += part.bytes().size();
   if (reply != Reply::APPENDED) offer_.Clear();
-  if (reply != Reply::APPENDED && reply != Reply::WANTED) state = State::kHeld;
+  settles(reply);
   return {};
 }
 

@@ -37,7 +37,7 @@ class ClipSender {
 
  private:
   // Only a new one is taken to be in the archive by its size alone.
-  enum class State : std::uint8_t { kNew, kWanted, kHeld, kDoubted, kSkipped };
+  enum class State : std::uint8_t { kNew, kWanted, kHeld, kDoubted, kSkipped, kNotInBucket };
 
   Result<> check(ArchiveLink& archive, std::span<const log::ClipFile> clips);
   Result<> check_owner(const log::ClipFile& clip);

@@ -14,6 +14,7 @@
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "retention/archiver.h"
+#include "retention/clip_sender.h"
 #include "rig/disk/memory_disk.h"
 
 namespace leash::archive {
@@ -180,6 +181,19 @@ TEST_F(Bucketed, ARobotAsksTheBucketAgainBeforeEachDeletion) {
   bucket->erase("picker/" + segment_of_boot(1));
   call(deleting);
   EXPECT_TRUE(files_of(robot) == written) << "BROKEN PROMISE";
+}
+
+TEST_F(Bucketed, AClipIsWantedOnTheRobotUntilTheBucketHasIt) {
+  log::rig::put(robot, "0000000007-0000000000000005-1893456000.leashclip", "frames");
+  retention::ClipSender sender(robot);
+  start();
+  for (const bool takes : {false, true}) {
+    bucket->takes = takes;
+    const auto link = retention::make_link(address, key, 1e12, {});
+    ASSERT_TRUE(link->ask(retention::offer_of({segment_of_boot(1)})));
+    EXPECT_EQ(sender.run(*link, [] { return true; }), false);
+    EXPECT_EQ(sender.wanted_from(), takes ? 8 : 7);
+  }
 }
 
 TEST_F(Bucketed, ADifferentObjectOfOneNameStaysAndPermitsNoDeletionByItself) {

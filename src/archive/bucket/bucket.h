@@ -25,7 +25,7 @@ struct Listing {
 
 struct BucketTimes {
   Duration round = 5s;        // Between looks at the bucket and the disk, and between tries.
-  Duration patience = 4s;     // All that one call of a robot's waits for the bucket.
+  Duration patience = 4s;     // All that a robot's call waits for the bucket, in 20 s.
   Duration alarm = 20s;       // For which the bucket must fail before robots are told.
   Duration open_rest = 100s;  // An open segment goes once its robot has added nothing for so long.
 };

@@ -122,6 +122,7 @@ Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log
   TRY(store(*disk, log::kRestoringName, ""));
   std::mutex writing;
   Result<> outcome;
+  int failures = 0;
   boost::asio::thread_pool threads(kFetchedAtOnce);
   for (const io::FileInfo& file : files) {
     post(threads, [&] {
@@ -130,6 +131,8 @@ Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log
       const Result<> stored =
           bytes.and_then([&](auto& all) { return store(*disk, file.name, all); });
       if (!stored) outcome = stored;
+      // One bad object costs the others nothing, and a dead store is not asked for each.
+      if (!stored && ++failures == kFetchedAtOnce) threads.stop();
     });
   }
   threads.join();

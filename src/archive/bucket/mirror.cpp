@@ -15,6 +15,8 @@ namespace {
 
 // It finds what was put on the disk by hand, or lost by the bucket.
 constexpr Duration kSweepEvery = 24h;
+// A robot of 0.5.0 sends its whole backlog in one call.
+constexpr Duration kPatienceRenewed = 20s;
 
 }  // namespace
 
@@ -93,6 +95,10 @@ Mirror::Folder& Mirror::folder_of(const std::string& name) {
 // True if the job was done in time. Otherwise it is left to a sweep.
 bool Mirror::await(Visit& visit, Folder& folder, std::function<Result<>()> job) {
   const Instant began = clock_.now();
+  if (began > visit.forgiven) {
+    visit.waited = {};
+    visit.forgiven = began + kPatienceRenewed;
+  }
   std::string why;
   if (callers_ < kCallers && began < answered_.load() + times_.alarm) {
     ++callers_;

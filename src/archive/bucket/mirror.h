@@ -32,6 +32,7 @@ class Mirror {
   struct Visit {
     std::string folder;  // Within the archive's, and with a slash at its end.
     Duration waited{};
+    Instant forgiven = Instant::min();  // When that wait no longer counts.
   };
   using Take = std::function<Result<Reply::Kind>(Confirmed& confirmed)>;
   // Gets back from the bucket what `request` is about, calls `take`, and then sees that the bucket

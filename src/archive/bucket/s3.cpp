@@ -38,6 +38,8 @@ Result<Credentials> read_credentials(const std::filesystem::path& file) try {
   if (!file.empty()) {
     std::ifstream stream(file);
     if (!stream) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+    if (std::error_code unseen; file_size(file, unseen) > 64'000)
+      return fail("{} must be a file of at most 64 kB", file.string());
     const std::string text = (std::ostringstream() << stream.rdbuf()).str();
     std::istringstream lines(boost::erase_first_copy(text, "\xEF\xBB\xBF"));
     tree::read_ini(lines, profile);
@@ -219,7 +221,7 @@ class S3Bucket final : public Bucket {
     if (!settings_.ca_file.empty()) set(CURLOPT_CAINFO, settings_.ca_file.c_str());
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_CONNECTTIMEOUT, 10L);
-    set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    set(CURLOPT_LOW_SPEED_LIMIT, 1000L);
     set(CURLOPT_LOW_SPEED_TIME, 20L);
     set(CURLOPT_NOPROGRESS, 0L);
     set(CURLOPT_XFERINFODATA, &is_closed_);

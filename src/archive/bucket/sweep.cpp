@@ -146,7 +146,10 @@ Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listin
 Result<> Mirror::restore(Folder& folder, const io::FileInfo& file) {
   std::error_code unseen;
   if (const auto room = space(path_, unseen); room.available < room.capacity / kDiskParts)
-    return fail("the archive's disk is too full to restore more");
+    return fail(
+        "the archive's disk is too full to restore more. Make room, or to do without the rest, "
+        "rename {} to {}",
+        log::kRestoringName, kRestoredName);
   const std::string bytes = TRY(Shelf(bucket_, folder.name).fetch(file));
   const std::lock_guard writing(folder.writing);
   const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(path_ / folder.name));
