@@ -18,6 +18,7 @@ class TokenBucket {
     return full_at_ > now + rate.interval * (rate.burst - 1);
   }
   void take(Instant now, const Rate& rate) { full_at_ = std::max(full_at_, now) + rate.interval; }
+  void give_back(const Rate& rate) { full_at_ -= rate.interval; }  // After take().
   bool try_take(Instant now, const Rate& rate) {
     if (empty(now, rate)) return false;
     take(now, rate);

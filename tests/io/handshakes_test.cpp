@@ -140,6 +140,20 @@ TEST_F(Handshakes, AFloodGetsABoundedNumberAndKeepsNoCustomerOut) {
   EXPECT_FALSE(shake("127.1.0.1:2", customers));
   for (int robot = 1; robot <= 100; ++robot)
     ASSERT_TRUE(shake(fmt::format("127.0.0.1:{}", robot), customers)) << robot;
+
+  // Under 2,000 are left, of which nodes that prove their keys use none, unless they do so often.
+  // A few hosts share the limits of a stranger's.
+  const auto linked_of = [&](int names) {
+    int linked = 0;
+    for (int n = 0; n < 2200; ++n) {
+      const wire::Identity robot{.name = fmt::format("c2/{}", n % names), .site = "c2"};
+      const std::string host = fmt::format("127.2.{}.{}:1", n / 256, n % 256);
+      linked += shake(host, derive_key(estate.secrets[0], robot)) ? 1 : 0;
+    }
+    return linked;
+  };
+  EXPECT_GT(linked_of(2200), 2150);
+  EXPECT_LT(linked_of(1), 2010);
 }
 
 }  // namespace

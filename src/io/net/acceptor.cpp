@@ -22,6 +22,9 @@ constexpr Rate kGreetings{.interval = 2ms, .burst = 8000};
 // and that have been greeted only a few times since they last proved a key.
 constexpr Rate kModestHellos{.interval = 100ms, .burst = 1000};
 constexpr Rate kModestGreetings{.interval = 10s, .burst = 32};
+// So many handshakes of one node are free once it has proved its key, or a fleet that starts
+// together would be taken for a flood.
+constexpr Rate kFreeGreetings{.interval = 10s, .burst = 4};
 
 constexpr Rate for_host(Rate all, bool is_modest) {
   if (!is_modest) all.burst -= all.burst / 4;
@@ -106,6 +109,9 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   if (handshake->dtls->take_proof(proof, key_for, reply)) {
     endpoint_.send(from.expedited_if(is_expedited(handshake->nonce)), reply);
     host_of(from).modest_greetings = {};
+    const std::size_t node = std::hash<std::string>()(claim->identity.name);
+    if (nodes_[node % nodes_.size()].try_take(endpoint_.now(), kFreeGreetings))
+      greetings_.give_back(kGreetings);
     note_finished(handshake->nonce + to_string(from));
     return Session{std::move(handshake->dtls), from, claim->node(), *claim};
   }

@@ -54,7 +54,8 @@ class Acceptor {
   // The last that succeeded, by nonce and address. A late copy of a hello must start no other.
   std::unordered_set<std::string> finished_;
   std::deque<std::string> finished_in_order_;
-  std::vector<Host> hosts_ = std::vector<Host>(16'384);  // By a hash.
+  std::vector<Host> hosts_ = std::vector<Host>(16'384);                // By a hash.
+  std::vector<TokenBucket> nodes_ = std::vector<TokenBucket>(16'384);  // Likewise.
   TokenBucket cookies_;
   TokenBucket greetings_;
   Timer expiry_;
