@@ -25,7 +25,7 @@ void Backlog::take(const Arrival& arrival) {
   if (bytes_ > kMaxBytes) shed();
   bytes_ += arrival.bytes.size() + sizeof(Waiting);
   packets_waiting_from(arrival.from) += arrival.packets();
-  waiting_.push_back({arrival, clock_.now()});
+  waiting_.push_back({arrival, clock_.now(), std::pmr::string(&room_)});
 }
 
 void Backlog::serve(Duration budget) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory_resource>
 #include <string>
 #include <string_view>
 
@@ -52,7 +53,7 @@ class Backlog {
   struct Waiting {
     Arrival arrival;
     Instant since;
-    std::string copy;
+    std::pmr::string copy;
   };
 
   std::uint32_t& packets_waiting_from(const Address& address);
@@ -61,7 +62,9 @@ class Backlog {
 
   const Clock& clock_;
   std::function<void(const Arrival&)> deliver_;
-  std::deque<Waiting> waiting_;
+  // It hands out what was last freed, which is still in the cache. The common heap does not.
+  std::pmr::unsynchronized_pool_resource room_;
+  std::pmr::deque<Waiting> waiting_{&room_};
   std::size_t bytes_ = 0;
   std::uint64_t shed_packets_ = 0;
   std::array<std::uint32_t, 8191> packets_waiting_{};  // By a hash of the sender.
