@@ -46,3 +46,32 @@ overloaded.
   is at most 2 cm from it, but that shifts every later mark: a recomputation from `motors.csv` and
   the report differed by 0.9 s in the longest wait. It now counts from the first row.
 - P2 looked at frames alone, so a newer frame under an older epoch passed.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Kinds of base
+
+- A `timeout` base may keep a command for its timeout from the arrival, which may take 12 ms plus any recorded stall. A `stamped` one may keep it for 10 ms past its deadline. No command may pass such a base's top speed. Its rest
+  is timed exactly, and not by the next row. If it drives through a short freeze, its lease lasts until the next
+  command or the expiry, and that command must brake.
+- Each command is judged from the wheels' speed, and from the command of the tick before. A `stamped` base's limiter lets no wheel jump to a command, so its wheels'
+  own speeds are held to the rates, and a stop lasts until they rest.
+- A `keeper` ramps its own wheels, so their speeds are judged as well as the commands, against the rates and the full brake from the expiry. Its jolts are counted at the wheels.
+- A stop's first step may be a blend: no faster than a full brake from the expiry leaves at that tick's end. Both the camera and the log must allow that expiry.
+- A renewal, which has no `tick` in `motors.csv`, must repeat the last command for at most one more tick, for a newer plan that is fresh and logged. Only a keeper may get one while it brakes.
+- On all three, a plan's age at its start and a stop's end count from when a command arrived.
+
+### Speed
+
+On 32 AMD EPYC cores, auditing 400 robots for 60 s takes 0.25 s, and exporting them 1 s. Auditing 10,000
+robots for 190 s takes 4.6 s and 1.1 GB.
+
+### What a stall excuses
+
+Nothing excuses two commands that are too close. A step of the brake may be
+[shortened](../docs/ticks.md) only if the time since the last command was too short for a quarter more,
+both when it left and 7.7 ms into its tick, or at the lease's expiry. Only a recorded stall waives the first, since that may have come after
+the step was chosen. One stop may be short by a whole step in all. Logs alone must state that time. Nothing passes for an
+ease once the log says that the full brake began.

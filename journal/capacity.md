@@ -133,3 +133,38 @@ server-second. At 1,500 they drove 28.6, 27.5 and 27.8, so the weight grows with
 
 Keeping every relay was wrong for a site of 100: their greetings took a third of a sample's time. It now keeps 16,
 unless a fault names one. With the first weight alone, `scale-10000-batching.toml` took 1,084 s of CPU. It takes 202 s.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Measured latencies
+
+| | accepted |
+| --- | --- |
+| layout | one number a line, or columns divided by commas, semicolons or tabs; headers, quotes, empty lines and comments that begin with `# ` |
+| left out | titles, and a `sep=;` line. With a remark: a total, mean or the like at a table's end, and a row that sums those above it. Any other summary that is slower than every call is refused |
+| encoding | UTF-8, or UTF-16 with a byte-order mark; any line ending; at most 256 MiB |
+| numbers | `350.5`, `3.505e2`, `350,5`, `1,250.0`; from 0.1 ms to 600 s |
+| unit | in the cell (`0.35 s`), in the heading (`latency_ms`), or from `--unit` |
+| column | the only one, the only one that has a unit or is headed like a latency, or `--column`. A remark names the other columns of numbers |
+| batches | a column headed `batch_size`, `batch` or `frames` gives the curve too, for sizes up to 64. If `batch` or `frames` only counts up, the times must rise with it. Past 64, it is ignored with a remark |
+
+An empty cell, `NaN`, `#N/A` or `timeout` is an error, since leaving out the slowest calls would flatter the
+pool. Write the time that such a call took. So is a number like `1.250` whose mark could be for thousands.
+Each row must be one call, so a histogram or a table of percentiles is refused. A lone column with decimal commas needs a heading.
+
+### Method and accuracy
+
+The command runs the shipped pacing in the [simulator](../docs/scenarios.md#the-simulator), for at most 600 s of the scenario. It simulates a sample of a
+large fleet, so an answer takes a few minutes of CPU. A sample has at least 32 robots that want to move, and 80 slots for each pinned version, or fewer if they batch. Its pods are about as large as the fleet's.
+
+Metres a second of 22 robots, 3 relays and 2 servers, for 40 s on three busy AMD EPYC cores:
+
+| each server | `base_timeout_ms` | the answer | `leash run` |
+| --- | --- | --- | --- |
+| 300 ms, 11 slots | 40 | 7.5 | 7.4 |
+| 72 ms, batches of 16 | 0 | 20.8 | 20.6 |
+| 100 ms, batches of 4, over KServe | 0 | 9.7 | 8.9 |
+
+`bench/capacity/check FLEET.toml` makes that comparison for each pool of an answer.

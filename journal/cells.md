@@ -96,3 +96,28 @@ booked 95% of its slots where 75% was right, and could not learn that while robo
 - **An upgrade needs no care, since unknown fields are skipped.** Nodes of 0.2.0 choose relays by hash.
   With over four relays, their servers would have missed the one that steers. So every relay steers while
   any such node is heard. `bench/upgrade.py` checks that with real processes.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Nobody is in charge
+
+| question | who decides | how |
+| --- | --- | --- |
+| Which relays steer? | each relay, from the others' counts of robots | [One for each 225 to 600 robots](../docs/deploy.md#relays-that-steer-and-reserves). Those that already have robots come first, so the relays soon agree, and [poorly served](../docs/networks.md#how-a-robot-chooses-its-relay) ones last. |
+
+### Relays that steer, and reserves
+
+A pool that is split between relays is used badly, so a site steers with as few relays as it can. It uses one for up to 600 robots, two for
+1,200, and one more for each 225 beyond. Run one relay more than that. The relays choose their own duties, and `leash status` shows them.
+
+| duty | meaning |
+| --- | --- |
+| steering | The relay has robots and slots. A new site picks steering relays in order of name. |
+| standby | The next in line. Beside one steering relay, the standby hears every robot and server, and takes over in about 100 ms. Beside several, a failed relay's robots first go to the others. |
+| reserve | The relay has no robots or slots, which is healthy. |
+
+A relay that joins or returns replaces a steering relay only if that one hears the servers poorly. If some robots leave a lossy relay, or
+cannot reach it, the rest follow them. A few robots that reach only a reserve get slots there. If relays cannot hear each other, each
+side steers its own robots. At a site that gives orders, [a side with under half of the relays stands](../docs/orders.md#how-a-relay-catches-up).

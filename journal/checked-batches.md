@@ -83,3 +83,79 @@ These limits were tuned on those fleets, so others may lose more at their start.
 - **Leaving all 32 to real batches.** Relays found a 100 ms model's doubled batches too dear, and it kept to single calls.
 - **Resting half a second at most after a trial.** A restarted pool whose sizes each compile for a second spent two thirds of its time on trials. Early batches had hidden that.
   Over eight seeds its robots had plans for 44 to 55% of the time, against 60 to 64% before. With a rest as long as the trial, they have 60 to 67%.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Each size is proved first
+
+A model that mixes up a batch's rows would give one robot another's plan. So the server *proves* each size before any robot drives on it.
+The server keeps up to 16 frames whose plans differ, and replays them in batches of growing size. If the robots all get one plan, the server also asks for real frames under other robots' instructions. A size passes once each row has got the answer
+that its frame got alone, and every two rows have been told apart. Each [load](../docs/models.md#what-a-reply-must-name) of each version needs its own proof.
+
+The proof compares the plan in SI units, `done` and each named value, give or take rounding and the model's own randomness.
+
+A model might read one row's instruction for all rows. So robots of different tasks share a batch only once a trial has held one frame under two real
+instructions, and the model has given it two different answers. The same goes for two goal images, and only then for `goal.mask_name`. `--check` tests this with three made-up instructions, and says so if none changes an answer.
+
+### The first 32 batches
+
+A race in a model may spoil only some batches. So each load must pass 32 batches in which every row is checked, and 32 more after any sign of a mix-up.
+Until then, a real batch holds each frame twice, at random places, and drives only if both answers agree. A relay that is short of slots asks for such batches if they drive half as far as single calls, so the 32 are soon over.
+Trials count too, and the server adds trials of four rows:
+
+| the server | makes up the 32 with trials |
+| --- | --- |
+| has not joined the pool yet | at once, unless its batches [promise little](../docs/batching.md#how-long-that-takes) |
+| gets no calls | at once |
+| is at work, and a single call takes under about 130 ms | within about 15 s, in half of one slot's time |
+| is at work, and its model is slower or promises little | in 1% of one slot's time or less, so real batches do most of it |
+
+### How long that takes
+
+A 72 ms model with `max_batch = 16` joins the pool after about 6 s, and batches 2 s later.
+
+1. Before it joins, the server proves, compiles and times every size on made-up frames, for two minutes at most. Sizes stop growing where a call
+   would take 450 ms, or at 4 rows if those save under 15% a frame.
+2. After it joins, the server makes single calls until the largest size has passed with real frames too.
+
+A model that restarts under a running server is proved on real frames that the server has kept, and batches as it joins: after 2.9 s for a 42 ms model with `max_batch = 5`.
+Only the frames are kept. The new load must answer each alone, and pass every size and [32 batches](../docs/batching.md#the-first-32-batches), like any other.
+
+The server joins early if robots need it: a relay's robots want plans and no slot can serve them, or a relay is short of slots while half of the pool is out of use.
+
+Any size that is left, and any later load, is proved on real frames. Those trials drive nobody, and take at most half of one slot's time.
+Past 8 rows, they take only 1% of that time until real calls come near the limit. They take only 0.25% if batches promise little: 4 rows save
+under 15% a frame, or the next size up to 8 would take 350 ms. Such a model can need several minutes for its first batch, so start its servers before the robots.
+
+### The known row
+
+The known row is chosen to differ from the robots' rows, and from the last known row in its place. If robots often get the same answer, as from a model with
+few plans, batches start with a second known row instead.
+
+So if a model begins to reverse, shift or leave out rows, no robot drives wrong. `max_batch` counts the known row: with 8, a call serves 7 robots.
+The row [costs metres](checked-batches.md), and is the likely reason why batching fleets [drive less far than on b9fe3438](../docs/performance.md#against-the-last-release).
+
+### When batches stop
+
+| event | the server |
+| --- | --- |
+| a row seems to get another row's answer, as it also may from a model that picks among a few plans at random | says so, and asks for that frame 16 times alone. If the answer repeats, calls stay single until the model names another load or version, or `leash server` is restarted |
+| a row gets zeros or junk | says so, and if that batch fails again, proves the smaller sizes anew with its rows |
+| two robots each get a plan much like the other's last | withholds the batch, and replays one of those rows alone at once; one batch in 128 at most |
+| a trial takes over 0.5 s and twice its usual time | gives it up, if the model can, and allows the next twice as long. Two of 2 s have failed, unless the size is yet to be compiled |
+| a trial fails | tries again after 0.5 s, doubling to 16 s; if it keeps taking the model down, eightfold up to an hour, whatever the load |
+| a real batch fails | retries it in halves while there is time, and tests that size again |
+| one of the first four instructions or goals comes, or a named value first varies | makes single calls until the largest size has passed with it |
+| the model was lost | drops batches under way, and makes single calls until the largest size has passed again |
+| the version or the load changes | drops batches under way. Each of the last 16 loads has its own proof, and keeps its failures |
+| 64 batches have run | replays one row of a real batch alone, and tests every place of the largest of those sizes |
+| 30 to 60 s pass | tests its largest size again, and renews four frames |
+
+### Replicas behind one address
+
+- Each replica has its own load id, and a batch drives only on the proof of the replica that answered. A trial that reaches another replica is wasted.
+- Calls are no larger than every replica has proved, counting those that gave one of the last 64 replies. So one new or flawed replica holds all to single
+  calls, and so can a canary of another version. Over 16 replicas get no batches.
+- Behind a balancer of connections, a replica that comes back gets no calls until some connection breaks.

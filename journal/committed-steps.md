@@ -28,3 +28,12 @@ robot's checksum nor its log would cover what the model saw. So the robot adds t
 
 A key in each robot's config would make a rollout an edit of 400 files. So a server's offer asks for the inputs, and its relays' echoes pass that on.
 With no such server, no message has a byte more, and the cost in metres is none. A frame that was on its way when the first such server came is rejected.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What the robot is running
+
+- The robot puts these values into its frame, so a plan's checksum covers them. They take about 200 bytes, and are sent only while the robot's relay hears a server that names them.
+- The made-up frames that [prove batches](../docs/batching.md#each-size-is-proved-first) have such values too.

@@ -43,3 +43,13 @@ The later rows also have the blend and the renewal, and on `batching` no known r
 A timeout counts from a command's arrival, so a lease's last tick need only begin in time. That wins 6 ms: 0.0068 against 0.0056 on `strict-board` by itself.
 It was taken out again. The released terms say that such a lease ends a whole timeout early, the outside judge holds it to that, and the gain was too small to give up the margin.
 The 12 ms that are left are the link's, and without a stamp nothing bounds a command that takes longer. Such a base still hardly drives on a slow board at 500 ms.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### diff_drive_controller
+
+The controller counts `cmd_vel_timeout` from each command's stamp. Told that timeout, the bridge sets each stamp back, so that
+the command times out at its deadline. A lease then loses only the controller's period and 3 ms, and not the whole timeout.
+That [decides whether a slow board drives at all](../docs/bases.md#choosing-a-base).

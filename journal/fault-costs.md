@@ -87,3 +87,37 @@ by a speed limit that it never had. So a twin is a scenario file, and is audited
 
 The table and the sentence of a report also gave two longest stands, 30.8 and 51.0 s: one was a fault's share of a stand, and the other
 the whole. Both now give the whole stand of the spell.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### report.json
+
+- `orders`: each one's `kind`, `target`, `at_s` and `until_s`. Time that a robot logs under an operator's hold is charged to no fault, until a second after its lift began. A stand that
+  begins and ends with a fault counts for no other spell.
+
+### What faults cost
+
+A *spell* is a group of faults that overlap, or that follow each other within 5 s. For a fault that is never undone, only its
+start counts, and the next spell ends its own. Every report gives the fleet's measured pace during each spell, and in up to
+10 s before it. The pace before leaves out the warm-up, and each hold or limit with the 2 s after its lift, unless that order outlasts the spell. A pace is null if the run has no whole second of that time.
+
+`metres_lost` is never estimated. `leash sim` runs a *twin*: the same scenario and seed, without that fault or that whole spell. The
+figure is how much further the twin drove. Luck is part of it, so a harmless fault can cost a few metres, or gain them. With no twin, as after `leash run`, it is null.
+
+| fault | when, s | m/s before, during | metres lost |
+| --- | --- | --- | --- |
+| a spell of two | 50–80 | 5.7, 0.1 | 179 |
+| its `kill` of the pool | 50–80 | | 179 |
+| its `kill` of the steering relay | 50–80 | | 1 |
+
+Here the relay's death cost nothing, since the robots would have stood anyway. So a spell's faults need not add up to the spell's cost.
+
+| `leash sim --twins` | runs |
+| --- | --- |
+| `auto`, the default | a twin for each fault and each spell, if those are at most 16 and simulate at most 120,000 robot-seconds in all. Failing that, one for each spell, or none |
+| `all` | all of them. Each takes as long as the run |
+| `none` | none, as `--search` and `--replay` do |
+
+The twins' metres are kept in `records/twins.json`, so `leash audit` gives the same report later. Another run's twins are refused.

@@ -87,3 +87,70 @@ was told of a failure also needs 1.5 s of driving, which is less than one turn.
 - A robot of 0.4.0 gives only its share of all the time wanted. If that is low, the verdict says that it is not known whether it creeps.
 
 No metres changed: the rule only watches.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Findings
+
+A trouble that comes and goes stays listed until the robot makes progress, or is parked:
+
+- A robot stays in `robots_halted` until it has driven a metre, if its wheels jammed, it halted twice for one fault, or it keeps restarting.
+  That means three restarts in 30 s, or three crashes in an hour, and also ends once a boot outlasts the two before it. A robot that keeps restarting counts as having a task, even if each boot is parked.
+- A robot stays in `robots_without_plans` until a plan drives it. If its own camera, link and disk take over a quarter of `accept_within_ms`, status
+  blames late plans on those, and gives their times.
+
+A robot *waits* only while it has a task, and is neither held nor halted. Advancing a metre, or parking, ends the wait. Driving in tight circles does not. A new instruction ends only the part before the robot last
+moved. Under a speed limit below 0.25 m/s, the wait runs slower in proportion.
+
+| relays | meaning | level |
+| --- | --- | --- |
+| `relays_unseen` | Other relays heard a relay in the last 3 s, but it does not answer over HTTP. Its robots are left out. One that stood in trouble stays in `robots_unheard`, as not known to be well. | warning |
+
+| keys and orders | meaning | level |
+| --- | --- | --- |
+| `keyrings_differ` | The relays' keyrings differ, as when one missed a revocation. If one of them dies, a watcher keeps the finding until the others load another keyring. | warning |
+
+| servers | meaning | level |
+| --- | --- | --- |
+| `servers_slow`, `servers_wrong` | A server has been in that [state](../docs/operating.md#states) for 2 s. It is left out while such servers are under a tenth, and all others are well. | likewise |
+
+| servers | meaning | level |
+| --- | --- | --- |
+| `calls_late` | As `servers_slow`, but the path from the relay loses or holds up the calls, or most robots lack air. `line_thin` or `radio_full` comes first, and the servers are listed as `late`. | likewise |
+
+| servers | meaning | level |
+| --- | --- | --- |
+| `model_slowed` | Robots take turns or lack plans, and half of the servers take twice their best time of the last day. A restart of the server or relay forgets that time. | warning |
+
+| keys and orders | meaning | level |
+| --- | --- | --- |
+| `order_fits_no_robot` | A name or pattern in an order fits no robot that was heard in the last hour. For a region's order, only the region's status checks that. | warning |
+
+| robots | meaning | level |
+| --- | --- | --- |
+| `robots_stuck`, `robots_halted`, `robots_unheard`, `robots_without_plans` | A robot [waits for a person](../docs/takeover.md#find-a-robot-that-needs-a-person), is halted, is silent, or gets no plan when it tries. A parked robot whose log or base has failed is named as halted. | warning, or a fault as above |
+
+### What is not known
+
+| cause of `unknown` | meaning |
+| --- | --- |
+| `pool_unknown` | Robots take turns just after half of the servers were too slow. That can last 20 s even on an ample pool, so status asks for no servers. |
+
+### Robots that crawl
+
+A robot brakes in each gap between plans, and must then speed up again:
+
+```
+WARNING   1 of 1 robot is creeping, namely robot-1: its camera gives a frame every 899 ms, and a plan drives for only 240 ms; it needs a faster camera or model, or a later expiry (plans drove 26% of its turn, at 6% of its top speed).
+```
+
+A robot is *creeping* once it keeps under 40% of the speed that its plans ask for, and has fallen 0.9 s of driving behind that. A robot with a tenth of
+that speed shows after 3 s, and one with 30% after 9 s. On unbroken plans, either is well again after 5 s. A robot that keeps over 40% raises no
+finding, so also watch `metres_per_s`.
+
+- On a short pool, a crawl takes longer to show, since only a robot's turns count. An outage counts only for its first second. `starting` counts
+  only if a new task, hold or stop came within 2 s of the last.
+- One lucky plan can look like the end of an outage. So after a failure, a robot counts as creeping until plans have driven it for 1.5 s. After a spell
+  with no relay or server, the robot counts until it drives, or waits for its turn.

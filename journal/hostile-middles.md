@@ -28,3 +28,16 @@ the marks until the next is sent, after 250 ms.
 ## A cut buffer
 
 Linux cuts `SO_RCVBUF` to `rmem_max` with no error. Relays and servers read it back, and warn. Robots receive no bursts, so they do not.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Classes of traffic
+
+Turn WMM on, and let switches and tunnels keep the DSCP. DTLS drops a packet that 64 later ones have
+overtaken, so for up to 210 ms after a frame of over 50 kB its sender marks nothing.
+
+Some networks drop EF packets. So each new session sends one marked and one unmarked probe. If only the unmarked probe comes back, neither end marks that
+session's packets, and a marked probe goes every 8 s until one passes. If a path begins to drop them later, its links fall silent and are dialled anew, which takes
+about two seconds.

@@ -50,3 +50,11 @@ The profile is now flat: OpenSSL 33%, `sendmsg` 17% with its delivery on loopbac
 
 It charges 45 µs for each wake, and knows no limit on wakes. It gives 45% with 100 robots, 65% with 400 and 85% with 780, where a real hub now takes about 40% with 400 and 75% with 1,000.
 So simulated hubs throttle, and split their cells, at about half the robots that real ones would. The model was left as it is.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A hub
+
+A shop's line spaces a frame's packets out. Where such packets would wake a relay over 2,000 times a second, the relay lets them gather for up to 0.5 ms.

@@ -44,3 +44,21 @@ Binding made no test flaky. The 45 cases in `tests/real` all reached their end a
   The log keeps `which failed` for each such trial.
 - In the C++ suites with no audit, only the marked assertions bind.
 - `./dev test` passes with any number of tests unjudged. Only `./dev test all` does not.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### How they are checked
+
+[`./dev test all`](../docs/testing.md) runs all of these. Each test of a robot also asserts that it moved.
+
+- `tests/robot/promises_test.cpp` holds all five through random histories of plans and faults.
+- `tests/host` shows that the real tick thread never allocates, and `tests/log` that power loss at any
+  call to the disk loses no command.
+- `tools/checks/guard-coverage` needs every line and branch of the guard to run. `guard-mutants` needs the
+  tests to catch the removal of each rule, and some 500 one-line changes.
+- `tools/checks/layers` shows that the guard calls nothing that allocates, throws or blocks.
+- `tools/checks/spin` checks every interleaving of four [models](../spec) of
+  the design. They count ticks or their quarters, and not real time.
+- `leash sim --search` and `leash run` put whole fleets under faults, for [the audit](../docs/audit.md) to judge.

@@ -63,3 +63,33 @@ Users must change their firmware. One unconfirmed command ends the lease, and th
 The keeper could ride a loss out, but the log could not then say which command held. So each command is [sent twice](bugs/keeper-loss-costs-a-stop.md).
 
 Python's `deadline_base` went, since it missed ticks whenever the interpreter was busy. No CAN device or real controller was at hand.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Using a keeper
+
+| key | meaning |
+| --- | --- |
+| `serial`, `baud = 115200` | A full-duplex device, at 8N1 with no flow control. Slower rates are refused. Leash locks the device, opens it again if it vanishes, and undoes another program's settings within a second. |
+
+### Porting the keeper
+
+The keeper moves each speed toward the last command at no more than the limits, so the wheels trail a ramp's commands by
+a tick or two. A full brake is sent as a target of zero. So a stop needs no further frame, and a lost one cannot delay it.
+
+### The frames
+
+**The clocks need not agree.** A report was stamped before it arrived. So the board writes a deadline as that stamp, plus the
+time from the report's arrival to the deadline, less what both clocks could drift meanwhile. Any delay makes the deadline earlier.
+
+### What was tested
+
+No real controller has run the keeper. **Of CAN, only the framing was tested,** over a pair of sockets, and no CAN device.
+
+- `./dev test keeper` runs the example under `qemu-system-arm`, on a pty and on UDP. A real robot drives it through freezes of
+  either side, lost, doubled and damaged frames, resets, a slow line, and a wrong or slewed clock.
+- The same command runs 23,000 stops from up to 1 m/s in virtual time, with clocks up to 1% off. No command is taken late, no step is
+  too hard, and the wheels rest within 254 ms of the lease's end.
+- `base = "keeper"` runs the same file in [a scenario](../docs/scenarios.md), and `tools/checks/fuzz` feeds both ends bad frames.

@@ -49,3 +49,12 @@ Robots do not: 10,000 replaced keys make a list of about 200 kB. A server keeps 
 rank is not sealed, so a stolen relay can block that until the server has a key of a new secret.
 
 Releases before 0.4.0 would count the datagrams as malformed, and the handshake refuses them.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Limits on what a peer can cost
+
+The tests are in `tests/io`, `tests/keys`, `tests/real/keys` and `tests/fuzz`. For a longer search, run
+`tools/checks/fuzz -seed=7 -runs=-1 -max_total_time=600`.

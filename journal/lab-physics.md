@@ -50,3 +50,28 @@ robot's measured CPU includes its radio's delay queue.
 - **A busy machine starves relays first.** With a load average of 55 to 85 on 32 cores from other
   work, two fleets kept every promise but had a plan for 7% and 50% of the time. The same two runs
   in a scheduling group ahead of that work gave 15% and 98%.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The processes
+
+| name in `top` | what it does |
+| --- | --- |
+| `leash-robot`, `leash-relay`, `leash-server` | one node each, with the deployed commands' code |
+| `leash-crowd` | up to 125 robots, with [`--lone-robots`](../docs/running.md#more-robots-on-one-machine) |
+| `leash-physics` | moves the robots, is each base's watchdog, and records what reached the motors |
+| `leash-timer` | the bare timer: a thread on each processor that sleeps 0.5 ms at a time and records waking over 0.4 ms late |
+| `leash-carrier` | stands in for the scenario's [radios and lines](../docs/radios-and-places.md#with-real-processes), if it has any |
+| `leash` | starts and ends the others |
+
+A robot writes each command, with its time, into memory that it shares with the physics. So a late
+physics process changes nothing that happened. If it falls 20 s behind, the run ends with an error.
+
+### How faults are made
+
+`kill`, `pause` and `drain` are signals. A relay comes back at its old address, and a robot or server at a
+new port. After a `power_loss`, what the robot wrote since its last sync is dropped, cut short or given a
+hole. Faults of links, disks and clocks are made by wrappers in `src/lab/run`. The deployed commands do
+not use those, and no message can switch a fault on.

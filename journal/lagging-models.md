@@ -89,3 +89,15 @@ repeated, differed, and emptied the reserve. That robot then asked again before 
 Now such an agreement counts for nothing, and the doubt waits for another robot's call. A model that serves one robot alone is as before.
 
 The first fix let the doubt go after 32 calls of that one robot. A pod can give a GPU one robot for that long, and 2 runs of 44 then still had about 240 wrong ticks. Now only the repeats stop there.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A model must not remember earlier calls
+
+| when | the server | cost |
+| --- | --- | --- |
+| before a model joins, unless its load has passed already | asks for two made-up frames in a mixed order, of which one says "stop and wait" | 8 to 10 calls; about 60 if the model samples and has [no seed](../docs/serving.md#a-policy-that-samples) |
+| at the first three changes of task, about once in 400 single calls, and first of all when a robot's plan jumps to another robot's | asks for that frame again before the answer leaves | 0.25% to 0.5% of the calls |
+| when those two answers differ by more than the model's own randomness | fails the call, leaves the pool, and repeats the first test on real frames | as the first test |

@@ -35,3 +35,16 @@ slots. Having the server announce a slot that has idled for 5 ms needs neither, 
   Pools that are too small now give way to each other, and reach 0.19.
 - **That rule could strand a fleet.** The slots gathered at a relay that still called itself empty,
   so no robot went there. A relay now tells "none" from "too few".
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Nobody is in charge
+
+A slot that has idled for 5 ms is spare, and another relay may use it. Two kinds of relay take no spare slot: one that has 16 like it,
+where three or more relays steer; and one that sends calls ahead and has two slots, where two or more steer.
+
+| question | who decides | how |
+| --- | --- | --- |
+| Which relay gets a slot? | its server | The server lends the slot to the relay that has the fewest slots for its robots' weight, up to what those robots can use. A loan lapses 150 ms after an offer goes unanswered. |

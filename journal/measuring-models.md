@@ -245,3 +245,21 @@ These are metres on one server against as many servers of one slot, in the mean 
 A median for each size would be jagged, and the relay would pick the lucky sizes. A straight line does
 not fit published times (72, 77, 92 and 137 ms for 1, 2, 4 and 8). So the time is a level times a shape.
 The shape is learnt from the ratios of consecutive calls, which a model that slows does not change.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Slots
+
+For any other model, the server starts with all its slots, and offers fewer if calls take longer the more are under way. After 100 to 200 calls it tries one more
+slot, and waits up to eight times as long while such tries fail. A serial model with `slots = 8` thus drives about 97% as far as with `slots = 1`.
+
+The server finds a model's own batcher by calls that end together. It looks again after a minute, and then ever more rarely.
+[The journal](measuring-models.md) has the method, and the [known issues](../docs/known-issues.md) name the models that are still misjudged.
+Calls that a pause of the model held up are not counted, and a quota of processor time is not taken for a batcher if each call outlives two of its bunches.
+
+### On the wire
+
+Each frame of a batch is its own request. The call starts without a lost frame once nothing of it has come for 3 ms, and runs
+while any is still wanted.

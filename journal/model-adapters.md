@@ -109,3 +109,50 @@ runs waited 247 s for the host's processors, and the other seeds' 8 and 21 s. Th
 | 1920x1080, 363 kB | `jpeg` | 1 | 2.4, 3.1 | 2.2, 2.8 |
 | | `uint8` | 1 | 5.5, 5.7 | 5.5, 5.7 |
 | | `uint8` | 8 | 13, 19 | 15, 29 |
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### When the model misbehaves
+
+`leash server` stays in the pool while its model answers, and at least one slot has a connection that has passed a warm-up call.
+To **check** a quiet model, the server sends the warm-up's frame again after 10 s without an answer. The wait is only 1 s after a failed call,
+and in the minute after the version has changed.
+
+| the model | the server |
+| --- | --- |
+| is down, or loading | tries every 250 ms, at each address of its name, and joins after a good call on each connection |
+| answers late | keeps the slot taken until then, and discards the answer |
+| rejects a frame: status 400 or 422 | tells the relay that the request is at fault, and keeps that robot out of batches until it gets an answer. So too for a frame that cannot be decoded |
+| raises an error: status 413 or 500, an unreadable body, or openpi's text or close code 1009 or 1011 | does the same while other frames get answers. From the fifth error in a row, it blames the model |
+| is busy: status 429 or 503, or the 400 of Triton before 2.42 for a full queue | offers one slot fewer for a while, and the relay tries elsewhere |
+| is silent for `timeout_s`, breaks the connection, or gives another status | keeps that slot taken until a new connection is warm, so a late reply meets no other request |
+| has answered before, but leaves a warm-up unanswered | also asks on a new connection, once in each `timeout_s` for all its slots, and starts over once that is answered |
+| answers nothing for `timeout_s`, even in a trial, or fails a check | leaves the pool until it answers |
+| starts again on a computer that closed no connection | finds that out within a second, by TCP's probes |
+| refuses new connections, as Triton does at shutdown | finishes its calls and closes its own |
+
+### Cost
+
+What an adapter adds to a call, for a 224x224 `uint8` input on loopback. These are medians from
+`build/bench/adapters/adapter_bench` on an AMD EPYC, and the protocols differ little.
+
+| the camera's JPEG | 1 row | 8 rows |
+| --- | --- | --- |
+| 224x224, 22 kB | 0.7 ms | 3 ms |
+| 1920x1080, 363 kB | 5.5 ms | 15 ms |
+
+32 rows of `float32`, 19 MB, take 40 to 55 ms on three busy cores. `float16` halves those bytes, and `uint8` quarters them.
+
+The model's end adds to that time. These are the ranges of three medians on a busy machine, and `bench/adapters/instant_model.py` has the commands.
+
+| the model's end | a JPEG, 22 kB | 1 row, 150 kB | 8 rows, 1.2 MB | 8 rows of floats, 4.8 MB |
+| --- | --- | --- | --- | --- |
+| C++ | 0.2 to 0.3 ms | 0.9 to 1.1 ms | 3 to 8 ms | 7 to 13 ms |
+| `leash.serve`, websockets 17.2 | 0.5 to 0.9 ms | 1.3 to 1.8 ms | 5 to 8 ms | 12 to 17 ms |
+| `leash.serve`, Debian's 10.4 | 0.5 to 0.7 ms | 1.2 to 1.7 ms | 6 to 7 ms | 14 to 18 ms |
+
+While a call waits for its slot, the server decodes that call's frames, unless the model takes a budget as an input.
+Each past frame, view and goal image is decoded too, so have the camera deliver the model's size. An adapter costs the
+everyday fleet 1 to 3% of its metres, and a batching one up to 10%.

@@ -42,3 +42,11 @@ Seeded reports were expected to stay the same, and did not: `failover` drove 6,9
 Each offer is three bytes shorter without `follows_places`. And the test for a robot of 0.4.0, that it names no primary, also caught a new robot whose frame
 had overtaken its first heartbeat to its primary. Echoing that frame at once made two trials of `tools/checks/search` fail, so that rule is back.
 Why so small a change cost seed 10 of `batching` 5% or more of its metres was not traced. With the three bytes put back too, 35 of 35 reports were the same as before.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Going back
+
+`bench/upgrade.py OLD_BUILD build --back` upgrades a driving site of 0.5.0 on one machine while a hold stands, rolls it back, and checks its logs.

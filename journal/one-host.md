@@ -42,3 +42,23 @@ the costs and 0.2277 with them, over four seeds.
 
 The price is by message, so a scheduler that thinks longer does not show as slower. Charging the
 simulator's own time would show it, but one seed would no longer give one result.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### One logic, two worlds
+
+`robot`, `relay` and `server` are state machines. They are handed time, datagrams, disk results and
+randomness, and read no clock. `host` runs them on real threads, sockets and disks; `lab/sim` runs
+the same code in seeded virtual time. That includes what joins a robot's threads: `Control`,
+`MotorLoop` and `LogLoop` in `host/robot` are the same in both, and only the `Board` under them differs.
+
+### Threads
+
+- **A robot** also has `leash-tick`, which runs the guard and the base at real-time priority, behind
+  lock-free queues. `leash-log` syncs one batch at a time. Other threads save images, clips and restraints, copy the
+  log to the archive, and hand commands to ROS or Python.
+- **A relay** does everything on its loop, DTLS included. To use more cores, run more relays.
+- **A server** has a thread for each slot, and one for every three slots that decodes the rows which wait. Up to three more decode a batch's other rows.
+- HTTP, standard error and name lookups have threads of their own.

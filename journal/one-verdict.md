@@ -26,3 +26,27 @@ seeds failed. With the sums, none does.
 | Compare a dead relay's last keyring with the others' for good. | Each later change of keyring would raise a critical alert. |
 
 **Cost.** None in metres. Alerts now need a watcher. A site with only its own servers, in a region that shares others, needs `--max-slots 0`.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A short pool
+
+A pool is *short* while robots must take turns. Whatever the verdict, status then has a `Pool` line. That line says about how many servers would
+give plans for 90% of the time wanted. If the pool has several versions and pinned robots wait, the line names their versions in place of a count.
+[`leash capacity`](../docs/capacity.md) is more exact, and also tries a later expiry.
+
+### Silent nodes
+
+A robot or server that exits cleanly says farewell, and dials for up to 3 s until a relay answers. Status then does not miss that node. If no relay
+heard the farewell, status cannot tell an exit from a death, and says "silent (stopped, dead or cut off)". A node whose key was revoked is silent too.
+
+| a silent | is remembered for |
+| --- | --- |
+| robot | an hour |
+| server | an hour, or a day while the pool is short |
+| relay | ten minutes, or for as long as another relay lists it in `relays`, or needs it for orders |
+
+To forget a node sooner, restart the relays and then the watcher. [Hubs](../docs/hubs.md#see-who-is-in-trouble) remember robots even then. Only a watcher remembers the robots and calls of a relay that has died, so prefer
+to give `leash status` a watcher's address.

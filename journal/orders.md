@@ -86,3 +86,18 @@ and a half round trips are nearly all of the time: three for DTLS, one for the i
 
 While no order was ever given, each heartbeat and offer has 3 more bytes, and nobody waits: `scenarios/failover.toml` gives the same
 report, byte for byte, with the wait to catch up taken out.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Learn whether it worked
+
+- In a relay's first 3 s, the command may wait for robots and other relays to find that relay.
+
+### Files and limits
+
+A relay's file exists once the relay knows of another relay or an order, or has heard a robot at a site that gives orders. The other files exist once an order is given.
+
+A reason may have 500 bytes, and an order 16 KiB. Orders in force may take 48 KiB, which is about 700 orders, and holds may take 16 KiB more. A region's hold or limit takes 8 bytes more for each site. The ids of
+lifted orders are kept for good. All those from one boot of a relay take about 12 bytes.

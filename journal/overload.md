@@ -218,3 +218,36 @@ So on a short pool there is no gain at 2,500, and the tail is worse. Both releas
 
 No single walk explains that tail. In one run of 2,500 robots on the busy Xeon, with a p99 of 9 ms, planning the turns took 1.6 ms of processor time (at most 2.6), 17 times a second.
 The three sweeps took 1.3, 0.6 and 0.2 ms (at most 2.2), 10 times a second each. Together they are 5% of a core.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Overload
+
+A relay keeps one number, its **pressure**, which rises while the relay is over 60% busy. Everything that the relay does about overload follows from the pressure.
+
+| pressure | reached when | the relay |
+| --- | --- | --- |
+| up to 1 | over 60% busy | Throttles: it asks for up to 600 ms more between servers' offers, and between the heartbeats of robots that are not in their turn. |
+| over 0.5, or 1.25 while lone GPUs that batch give a smooth ride | over 70% busy | Has the site steer with up to four times as many relays: for 20 s, or up to 10 minutes if it recurs. |
+| 1 to 10 | over 92% busy | Divides its turns by the pressure, and asks the robots beyond that share to go elsewhere. A hub asks whole sites. Lengthens the throttle, up to 1.3 s, of which robots in their turn get a third. Paces the uplink even if it is set to `all`. |
+
+For example, a relay with three times the robots that it can drive settles at a pressure of about 3, and a third of the robots drive at a time.
+When the relay is under 40% busy again, it drops all pressure at once, and the whole fleet drives about a second later. If the overload returns within 2 s,
+so does the pressure, and for the next minute it falls only by steps.
+
+At any pressure, plans and heartbeats overtake frames and new handshakes. A relay drops frames that have waited 100 ms, and all unread packets once it has been
+behind for 300 ms. `leash_network_shed_packets_total` counts both. An operator's handshake overtakes frames too, and [orders](../docs/orders.md) are repeated. In the simulator,
+100 robots brake within 0.21 s of a hold, on a relay that is slowed a hundredfold. If the relay is too slow even to answer, `leash order` fails and says so.
+
+Under 92% busy, a robot in its turn leaves a dead relay as fast as ever. Under a throttle of 600 ms, other robots take up
+to 3 s, and a server takes up to 2 s to lend that relay's slots elsewhere. The longest throttle doubles both.
+
+While an [order](../docs/orders.md) holds most of its robots, a relay keeps its cut in turns, so that the lift does not swamp it. Robots that all get tasks at one
+moment can still swamp a relay that is far too slow for them, for some seconds.
+
+### Saving a relay's time
+
+Run one `leash server` for all of a machine's GPUs, with `slots` set to their number, if one address serves them all. Each server sends
+its own offers: 10 a second, or as few as 2.5 while its slots are at work for a relay with 200 servers.

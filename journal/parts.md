@@ -65,3 +65,24 @@ Of 600 links, half of them new, 87 were bad before and about 33 are. Tried and d
 ## What is left
 
 Nearly all links that are still bad are [shared radios that are over half full](bugs/crowded-radio-slows-robots.md).
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Frames and goal images
+
+A frame leaves as one burst if its path has borne bursts of that size. A robot's link is trusted with 37 kB at first,
+and a server's with anything. Larger frames, goal images, and all frames for up to 10 s after a queue has cut one short, go
+in parts. So do a server's requests once one has taken 50 ms to cross. The far end acknowledges those, only a window's worth is under way, and only lost parts go again. Where a
+queue has overflowed, they are spread out to the path's rate. Heartbeats pass between them. See [the design](parts.md).
+
+| when | the robot |
+| --- | --- |
+| its last frame is still crossing a slow link | sends no other |
+| at the rate of its last frames, no plan for this one could be back within `accept_within_ms` | does not send it, but tries one every 0.4 s |
+| no frame has arrived at any relay for 0.25 s | doubles the gaps between them, up to 0.4 s |
+| no part of a frame has arrived for 0.4 s | gives it up for a newer one |
+| heartbeats pass, and for 1.2 s no whole frame does, and under half of the parts | starts the [race of frames](../docs/networks.md#how-a-robot-chooses-its-relay), and moves if its standby wins. Status and its log name the path, as `frames_lost` |
+
+A relay starts no call on a server whose link is 50 ms behind. A link needs room for the frames that the robot needs, and each must cross it in time: 80 kB take 136 ms at 5 Mbit/s.

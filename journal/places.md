@@ -64,3 +64,43 @@ servers spread themselves over relays and not over robots. The fresh share fell 
 processor time, 4.5 GB of memory and 0.9 GB of disk.
 
 The tenth was not run as real processes, since its robots need about ten cores. A region of 200 robots was: see [shared-radios.md](shared-radios.md#checks).
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Radios and places in a scenario
+
+A message first crosses its own link: the group's `delay_ms`, `jitter_ms` and `loss`, or 0.1 ms between relays and servers, as any
+`cut` and `link` faults leave it. It then crosses the sender's radio, the sender's line, the path, the receiver's line and the
+receiver's radio, where it has them.
+
+### Places
+
+With places, each table of robots, servers and radios needs a `place`, and `[relays]` has no `count` or `join_at_s`. The target `relays`
+means all places' relays, in the file's order. A line counts IP packets and ignores marks. No message of a path overtakes another, even
+between other nodes, so on a busy path most messages take nearly the whole jitter.
+
+Each place with relays is [a site](../docs/sites.md), and in `leash run` has a keyring of its own. A place with robots and no relays is a customer's site, with
+its own keys, and the relays of places with no robots are then [hubs](../docs/hubs.md). A group's `weight` is that of its keys, and so sets [the customer's plan](../docs/hubs.md#share-the-pool). Nodes know a customer's robot as `PLACE/GROUP:N`, and records as `GROUP:N`.
+A scenario may have 10,000 places, and as many radios and groups. Nodes are told only what a config or a key would say:
+
+| node | what it is told |
+| --- | --- |
+| a relay | its own place's relays. A hub also gets two hubs of each place that it has a path to. Those are its voters, so give every two zones a path |
+| a robot | up to three of its place's relays. A customer's gets two hubs of each place that it has a path to, and no distances. With no such hubs, it gets the nearest place's relays. A place with unshared servers takes no other's robots |
+| a server | up to three of its place's relays. With `shares_servers`, its own site and each that it has a path to, with their shares |
+
+By default a site plans for a quarter more than its robots' share of all slots, less its own. A customer's robots count for each place whose hubs they are told of. That is lowered if reserves leave too little of the
+pool for [what each site is owed](../docs/sites.md#who-gets-the-slots).
+
+### With real processes
+
+Processes named `leash-carrier` run the radios and lines: one for each 200 nodes, or one on each of [several
+machines](../docs/running.md#on-several-machines). Nodes hand their packets to a carrier. The carrier gives them to the receiver's own socket when
+they are due, from an address in 127.64.0.0/10 that stands for the sender. That needs no root. If over 1% come 5 ms late, or a
+carrier's socket overflows, the report has a caveat. That judges only the carriers: nodes that lack processors drive less with no caveat.
+Allow a core of their own for each 60 robots of [the region](../docs/radios-and-places.md#the-region), or 80 that [share processes](../docs/running.md#more-robots-on-one-machine).
+
+On several machines, each radio and line runs on the machine of the first node that uses it. So keep a place's robots together, and a packet changes machine once.
+A line with no limit runs on every machine, for that machine's nodes, and keeps order only among those. To lose a zone, use a fault such as `power_loss` or `line_down`.

@@ -43,3 +43,21 @@ No promise broke. `pooling` found fleets that lost half of their metres or more 
 
 `leash capacity` simulates a sample of a large fleet. For a quick model that batches, that had under ten GPUs, so its pod would have been smaller than the fleet's.
 A sample now has at least one pod, of about the fleet's size.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Pods
+
+With `count = 20` and `pod = 8`, the GPUs are dealt evenly to the fewest servers: `pool:0` has GPUs 0 to 6, `pool:7` has 7 to 13, and `pool:14` has 14 to 19.
+Each GPU is a fake model with its own draws and load. A fault's target counts GPUs.
+
+| fault | what it strikes |
+| --- | --- |
+| `kill`, `wipe`, `drain`, `pause`, `power_loss` | The models of those GPUs, and a pod's process if the target has all of its GPUs. |
+| `slow`, `rejects`, `wrong_plans`, `short_plans` | The models of those GPUs. |
+| any other | Each pod that has one of those GPUs. |
+
+A killed model's calls fail at once, and a drained one's finish. A paused or unpowered model falls silent, and its server gives it up after 10 s, as an adapter would.
+Only a paused model returns with the same load.

@@ -28,3 +28,15 @@ of an edge. That was not built, so the manual still asks for a wider area.
 and 0.5.0 get no plans under an order for any area: a relay cannot tell which of them have a map. While orders are for
 a robot, its heartbeats grow by 2 to 136 bytes. A mark names 16 orders at most. A robot that is inside more areas than
 that is counted in all of them, though it obeys only its own.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Areas and positions
+
+- **A position is frozen** if it stays within 0.2 m while the commands lead 0.5 m away. Until the position has moved 0.5 m, the robot adds
+  all that it has driven meanwhile. So a robot whose position freezes at an area's edge can enter by 0.5 m more.
+  A position that keeps jumping to and fro, by up to 10 m, is frozen once the commands lead 2.5 times as far as it strays.
+  Once the robot has stopped with a frozen position, stray positions do not free it. The position must stay clear of that place for a second.
+  [A restart](../docs/configuration.md#what-outlasts-a-restart) does not free it either.

@@ -66,3 +66,16 @@ Nothing at a site that gives no orders. At the others:
 
 A relay whose keyring and config are restored from before the site's first operator, or its second relay, is bit for bit the relay of a site that gives no
 orders, or the only one. That relay must start, so the restored one does too, until any node shows it an order.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### How a relay catches up
+
+**List every relay in each server's `relays`.** At a site of several relays, a DNS name counts as one relay for each of its addresses in one family.
+Relays that are restored from before another joined learn of that one in two ways, and then wait for it:
+
+- Every server that a relay has heard since its start lists more relays than the site knows of. Status names the extra addresses. If no relay is at one, or it is a
+  relay's second address, take it out of the servers' lists, or name it in `retired`.
+- A robot or server brings later orders than the backup's, and its copy names that relay.

@@ -60,3 +60,40 @@ Real robots on 59 kB frames, with a 150 ms model that asks for 0.5 m/s, behind o
 | --- | --- | --- |
 | one, at 2 Mbit/s | 0.03 m/s | 0.50 m/s |
 | three in a cell, at 6 Mbit/s | 0.11 m/s | 0.43 m/s |
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A camera's lag
+
+The lag is the largest difference between stamp and picture in a hundred frames. It shortens every lease. In 60 s
+of `leash sim` on the default fleet, `camera_ms = 30` cuts metres per server-second from 0.23 to 0.14 at expiry
+500, and costs 1% at 1,500.
+
+### Size and quality
+
+| from one detailed 720p scene | quality 80 | 60 | 40 | 20 |
+| --- | --- | --- | --- | --- |
+| 640 by 360 | 59 kB | 38 kB | 29 kB | 18 kB |
+| 224 by 126 | 9 kB | | | |
+
+The radio is *short* while the relay finds the robot's [cell or line](../docs/airtime.md) full, or while one frame takes over 60 ms to cross. Quality then falls by 5 a second, as far as `least_quality`.
+Afterwards it rises by 5 every 5 s.
+
+### What it costs
+
+On the way to the relay, the robot encodes only the frames that the relay asks for, or every frame if `past_frames` is set. That happens on the control thread, never the motor loop's.
+[Clips](../docs/incidents.md#clips) need the other frames too, and their own thread encodes those. On a weak board, `clips_mb = 0` saves that work.
+
+This is the processor time of all the robot's threads for each 720p `rgb8` frame, beyond what the same robot takes on JPEGs. It is from `bench/raw_frames/run.py` on a busy AMD EPYC virtual
+machine, at the default size, with 15 frames a second and a 72 ms model.
+
+| interface | with clips: every frame is encoded | `clips_mb = 0` |
+| --- | --- | --- |
+| C++ | 2.3 ms | 1.0 ms |
+| Python | 2.3 ms | 1.0 ms |
+| Python, with reversed channels as a view | 2.8 ms | 1.6 ms |
+| ROS, of which about 1.8 ms is DDS receiving the image | 3.6 ms | 2.3 ms |
+
+Of that, scaling and encoding take 1.4 ms. To 224 by 126 they take 0.8 ms, and at the full 720p about 5.

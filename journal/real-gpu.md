@@ -72,3 +72,37 @@ Of the 8 ms that are left, 2.2 are inside the model's own function, before its l
 | a larger `read_limit` for `websockets` | no gain: 3.1 ms against 3.0 |
 | compile Beast's masking with `-O3` | 0.1 ms for ten rows |
 | send the next batch while one runs | not built. It could gain 6%. It needs a second connection for each slot, and the server's measures of a model's time and width would have to allow for the wait inside the model |
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A pod in real time
+
+`bench/gpu/pod` drives real robots from a pod whose models sleep for pi0.5's times behind `leash.serve`. Each frame has three pictures of 16 kB.
+These are single runs of 15 s, with every process on three cores of a busy AMD EPYC machine. No pod has run on a real GPU.
+
+| GPUs | robots | pictures a second | a call's way | GPUs idle | metres | simulated with that `way_ms` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 30 | 436 | 16 ms | 13% | 449 | 450 |
+| 3 | 42, too many | 471 | 21 ms | 6% | 485 | 511 |
+| 8 | 80, too many for three cores | 1,110 | 75 ms | 14% | 803 | 1,015 |
+
+The pod of eight took about 0.8 of a core by itself. `--check`'s curve includes the way, which a pod [partly wins back](../docs/batching.md), so answers from that curve are cautious.
+
+### On a real GPU
+
+One NVIDIA H200 served a transformer of pi0.5's size, with 3.2 billion random weights in bf16 and CUDA graphs, to real robot processes on the same virtual machine of 16 Xeon cores.
+One frame took 25 ms, and 16 took 180. Each row is one run of 20 s. No promise was broken.
+
+| robots | expiry | frames a call | median gap between batches | GPU idle | metres driven | foretold from `leash server --check`'s curve | from the model's own times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | 500 | 2.3 | 20 ms | 46% | 230 | 231 (0%) | 230 (0%) |
+| 40 | 500 | 3.8 | 8 ms | 15% | 456 | 463 (+2%) | 488 (+7%) |
+| 150 | 1,500 | 9.8 | 13 ms | 11% | 2,012 | 1,841 (-8%) | 1,977 (-2%) |
+
+The gaps in this table come from a build that unmasked and decoded requests more slowly. With a model that sleeps for the same times, 150 robots left that build
+12 to 15% idle, and leave this release 8% idle. This release has not run on a GPU.
+
+Batches passed [their proof](../docs/batching.md#each-size-is-proved-first), and `--check` passed every size up to 16. The size of a batch changed a row's answer by at most 0.004, in m/s or rad/s.
+These commands make the same comparison on your GPU.

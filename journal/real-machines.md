@@ -282,3 +282,14 @@ robots each, and 25 of 4 or 8 cores with 200 servers each.
 
 In the second in which a quarter of the relays died, the fleet drove 89% as far as before, and in
 the next 98%. With this mix the longest waits are well past the 15 s that pacing aims for.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### On several machines
+
+The machines call machine 0, which refuses a different scenario or placement, and starts the run 3 s
+after the last call. Their run clocks then agree to half a round trip, whatever their wall clocks say.
+Each machine follows the scenario alone, with its own physics and bare timer, so you can partition the
+network under it. A machine's share is not audited, so there any crash, even a robot's, gives exit status 3.

@@ -103,3 +103,21 @@ broke a promise. Real processes drive as far as simulated ones, but under faults
 The tenth leaves one question open: does a site with several steering relays share far GPUs as well on real sockets as in the simulator? The virtual machines at hand
 cannot answer it. Their tunnels carry a few hundred Mbit/s of small packets for each machine. The largest site's line carries several Gbit/s, all through one carrier.
 Frames a sixteenth the size would leave the heartbeats and plans, for about a hundred machines by estimate, and would no longer load the lines or the radios. It needs a few large machines on a real network.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The region
+
+`bench/region.py` writes the scenario of one operator's region. It has 10,000 robots with three cameras, at 40 sites of 30 to 3,000, with
+a cell for each 13 robots. Of its 600 GPUs, a fifth stand at the ten largest sites and serve only those. The rest are in two zones 4 to 16 ms away,
+and a cloud 26 to 34 ms away. `--tenth` has 1,000 robots at 12 sites, and `--fault` adds one fault from 40 to 60 s. `--then` adds another from 50 to 70 s.
+
+| `--fault` | what happens |
+| --- | --- |
+| `zone`, `cloud` | a zone's GPUs lose power; the cloud's drain |
+| `line`, `thin-line` | the largest site's line is down; the second's carries half of what it sends |
+| `radios`, `relays` | the largest site's pickers hear nobody; the second site's relays die |
+
+[Performance](../docs/performance.md#shared-radios) has the figures for shared radios, far pools and the region. A simulated second of the whole region takes about 22 s of a core, and a run 4 GB of memory.

@@ -215,3 +215,30 @@ heartbeats and offers that make its failover fast.
 - HAProxy with TLS has no fair figure yet. Its one full run here was on a busy machine and drove only
   195 m, which made its cost look like 475 ms a metre. The docs compare with HAProxy without TLS,
   which can only favour it.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What a relay costs
+
+A relay is one thread, and a core paces **2,500 robots** on a short pool, or about 1,500 that all drive. A site gives each relay
+[at most 600](../docs/deploy.md#relays-that-steer-and-reserves) while it has reserves, so that one can take over a
+neighbour's. The figures on this page were measured before this release's last fixes.
+
+### Measuring it
+
+A relay uses huge pages where the kernel allows, for about 15% more memory.
+
+```sh
+cmake -B build -DLEASH_TESTS=ON && cmake --build build --target leash relay_load
+build/bench/relay_load/relay_load --warmup-s 18 --duration-s 5 --threads 4 --robots 2500
+```
+
+`relay_load` drives `leash relay` over loopback with the shipped robot and server logic. Time in the
+relay is a frame's plus its plan's, without the wait for a slot. A network card that does not join a
+frame's packets costs about a quarter more CPU (`--single-packets`). `--batch`, `--slots` and `--busy-loops` give it batching
+servers, wide ones, and a shared core.
+
+Each robot sends and receives 38 kB a second, against about 380 with `uplink = "all"`. At 2% loss, parity
+adds a fifth.

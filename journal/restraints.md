@@ -58,3 +58,13 @@ between counts then excused a fast base.
 The check used to look away after a gap in the commands. A test of the bridge failed for that reason when the machine
 froze, and was made to press the stop again and again. But a freeze is just when a slow stop matters. The last command
 is now allowed for 300 ms, and rest is expected after it.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What outlasts a restart
+
+| file | holds | if it cannot be read |
+| --- | --- | --- |
+| `frozen_position` | how far it may be from [a frozen position](../docs/orders.md#areas-and-positions), while it has an area's order: a few syncs after it comes to rest, or from 1.5 m on as it drives, and then up to a quarter too far | it is inside every area until its position has moved 0.5 m |

@@ -99,3 +99,19 @@ With pods a split costs nothing: 1,581 m against 1,577 at 8 times slower, and 1,
 - **Believing a robot's first frame after a takeover.** It had met the rush of its whole cell, so the robot seemed too late, and stood for 2 s. That frame now counts for at most 40 ms more than its camera takes.
 - **Measuring a stall by how late the timer came.** That saw a third of each stall, and robots took 3.5 s to leave. It now counts from the relay's last work.
 - **Closing 40 ms sooner,** by counting a hailed server as missed once it owes an offer ([patch](paths/close-sooner.patch)). A cut from all lone GPUs cost 18 m against 22, but a robot moved back and forth on a full path.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### When a line or a relay fails
+
+A relay *hails* a server whose answer or offer is overdue, every 20 ms, and the server replies at once. A relay that misses a quarter of its slots or more also asks the other relays what they hear.
+
+| fault | what happens |
+| --- | --- |
+| The site's line is down, for up to 1.2 s. | No relay hears a server, so the robots stay. Their relay keeps its servers, turns and credit, and blames no server or robot for the calls that were lost. The robots drive on as soon as the line is back. |
+| The line is down for longer. | The relay gives its servers up, and status says that it has none. The robots start again in turns. |
+| One relay is cut off from a zone, or from all servers. | Another relay hears what that relay misses, so the robots are sent there, about 150 ms after the cut. |
+| A relay dies, or is drained. | The standby has been following its batch size and ride. Each robot's ticket names its turn and the call that is under way, whose answer the standby gets from the server. For 1.2 s the standby ends no turn, while the slots follow. |
+| A relay's machine stalls, for over 5% of its time. | If another relay stalls under a quarter as much, the robots move there within about 3 s. If all stall, the robots stay. |

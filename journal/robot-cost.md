@@ -32,3 +32,19 @@ is wake-ups and syncs.
 Of 12 MB resident, 2 MB are the process's own. The rest are pages of shared libraries, 3.5 MB of them
 libcrypto's. Linking statically would lower the figure, and would cut robots off from Debian's security
 updates. Dropping those pages after start-up would lower it too, and put a disk read on the tick's path.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What it costs
+
+From `bench/robot_cost/run 20` on a busy AMD EPYC virtual machine, driving without a break on 15 frames of 24 kB
+a second:
+
+| robot | CPU, expiry 500 | CPU, expiry 1,500 | memory |
+| --- | --- | --- | --- |
+| C++ | 1.7% | 0.7% | 12.6 MB |
+| ROS | 2.4% | 2.1% | 16.1 MB |
+
+A robot that takes turns needs about 0.5% of a core.

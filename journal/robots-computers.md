@@ -26,3 +26,24 @@ Carrying a newer fmt in the tree was not tried: Ubuntu's spdlog is linked agains
 
 The check compiles each folder as one file, with no optimisation: about 3 minutes of processor time with a cold cache, and 1.1 GB of disk.
 So `./dev test` runs only the oldest set, on x86-64.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What is tested
+
+**Leash has not run on Ubuntu itself, or on an Arm board.** `tools/checks/ubuntu RELEASE MACHINE` builds on Debian 12 with conda-forge's builds of the
+versions below, and then drives a Python robot through a VDA 5050 order. Other libraries, Cyclone among them, are Debian 12's. The check needs `micromamba`.
+`./dev test all` runs it for 22.04 on x86-64.
+
+| | 22.04 | 24.04 |
+| --- | --- | --- |
+| g++ for `x86_64` | 11.4 | 13.3 |
+| g++ for `aarch64`, Debian's, with the robot under qemu | 11.3 | 12.2 |
+| CMake | 3.22 | 3.28 |
+| Python, pybind11 | 3.10, 2.9 | 3.12, 2.13 |
+| fmt, spdlog | 8.1.1, 1.9.2 | 9.1.0, 1.12.0 |
+| protobuf, which is Debian's on `aarch64` | 3.12 | 3.21.12 |
+| Boost | 1.74 (Debian's) | 1.83 |
+| nlohmann-json | 3.10.5 | 3.11.3 |

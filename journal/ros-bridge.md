@@ -147,3 +147,41 @@ the node was known early, and its message came before the bridge knew that write
 
 On Jazzy, each node logged nine warnings about the bridge's missing type hashes, so it now announces them.
 A topic whose trouble changed, from silence to a bad stamp, had been reported only as silent.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The base
+
+The bridge publishes no command until odometry shows rest:
+
+- after a start or a freeze;
+- when a subscriber joins `cmd_vel`, or any node starts while odometry is late or shows the wheels well behind. Here the robot drives on if fresh odometry
+  shows the wheels at the commanded speed.
+
+A robot that stands when a subscriber joins waits half a second more. *Rest* is a reading within `rest_speed` and `rest_turn_rate`, or a half-second mean
+within them with no reading over one tick's braking.
+
+### Images
+
+An image's age counts from `header.stamp` less the [camera's lag](../docs/cameras.md#a-cameras-lag). Stamp images and
+odometry with the wall clock, in order; simulated time is not supported. A step of that clock never makes a
+frame look younger. Stamps are corrected by the greatest lead of the last 5 s, and a stamp that is over 50 ms ahead
+is refused. After a second such stamp, the topic is refused until its node restarts or either clock is stepped right. A step of the publisher's clock shows only if it is longer than the time between two messages. For a camera on another
+computer, add the most that the clocks can differ to its lag.
+
+### Discovery
+
+DDS has no authentication here, so on a subnet firewall its ports: 250 from UDP 7400 + 250 × domain. The bridge is three
+participants: best-effort, reliable and latched. A peer that cannot be reached holds up no other. Keep DDS on UDP and IPv4, with no shared memory:
+the bridge tells its own computer's nodes by their packets' addresses, and takes any other for another computer's. So a container on the
+robot needs the host's network.
+
+### What has been tried
+
+The bridge runs on Cyclone DDS 0.10, also when that is linked with `-Bsymbolic-functions`, as on Ubuntu. The tests drive it from
+Cyclone and from Fast DDS 2.9. Release 0.1.0 also worked with
+`rclpy` and `ros2 topic` on Humble (both middlewares) and Jazzy (Cyclone), built from source. The
+`diff_drive_controller` settings, and how it reads stamps, were checked against its source, in releases 2.54.1, 4.43.1, 5.19.0 and 6.11.1.
+The request for `cmd_vel_timeout` follows the source of both middlewares, and has been answered only by the tests' nodes.

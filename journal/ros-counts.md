@@ -41,3 +41,19 @@ These were reasoned through, and not built.
 
 A node that is cut off sends the bridge exactly what a node with nothing to say would, until its lease ends. It then looks like a node that has died.
 Its order is obeyed, or missed with a stop, once it is back. A node that speaks and exits while the bridge is down sends the bridge nothing.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Orders that may have been lost
+
+The robot drives only while the bridge has heard the last message of each publisher of holds, limits, instructions and pins. Silence
+does not show that. A reliable publisher's DDS tells the number of its last message, with no work by the node. A best-effort publisher must speak again.
+
+| after | the robot stands | until |
+| --- | --- | --- |
+| a start, a restart of DDS or a pause of over a second | at once | every publisher's last message is known to be heard |
+| a publisher appears, or comes back | at once | that publisher's is, which usually takes milliseconds |
+| the kernel drops packets | after 0.5 s | each affected publisher's is |
+| a message is known to exist, and DDS does not hand it over | after 0.5 s | that message, or a later one, is heard |

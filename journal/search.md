@@ -202,3 +202,67 @@ fleet that failed was run on other seeds, before and after.
 
 Seeds 8, 38, 89, 91 and 94 of `radios-and-places`, and 15 of `late-robots`, now pass, and the check no longer bears their failure.
 That may be luck too, so their fleets stay among the known bugs.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The search
+
+`leash sim --search N` tries N seeds, from `--seed` (1) on. Each is tried for `recovery`, and every fourth
+for `radios-and-places`, `orders`, `persons`, `hubs`, `pods` and a comparison or two as well. `--property late-robots,batching` tries every seed for just those.
+
+For `recovery`, a seed draws 32 s of up to 52 robots, with random limits, boards and models, and up to 14
+overlapping faults. Once the last fault's effects have ended, a trial fails as follows:
+
+| failure | meaning |
+| --- | --- |
+| broken promise, crash, error | the audit found one, an assertion failed, or the records could not be judged |
+| local stop ignored, old instruction | a plan drove on after the button was pressed, or its trip had ended |
+| slow recovery | within 2 s, plans drove under half of the robots that the pool can keep going |
+| left behind | the pool is enough for all, yet within 5 s no plan drove some robot |
+| lasting slowness | in the last 5 s, `fresh_share` was under 60% of that without faults |
+
+Some seeds [still fail](../docs/known-issues.md). These are the results of `leash sim --search 3000 --seed 9410001`, on seeds that nothing was tuned on.
+No promise broke. Time is simulated, so the machine does not matter, but any change of timing moves a few fleets across a bound.
+
+| property | trials | failed |
+| --- | --- | --- |
+| `recovery` | 3,000 | 8 |
+| `orders` | 750 | 0 |
+| `radios-and-places` | 750 | 32 |
+| comparisons | 750 | 6: four of `batching` and two of `pinned-robots` |
+| `hubs`, by itself from seed 5001 | 600 | 3, all by lasting slowness |
+| `pods`, by itself from that seed | 200 | 2 |
+| `pooling` and `bad-gpu`, likewise | 48 | 4: three pods of two or three GPUs, and one GPU that plans wrongly |
+
+`orders` draws a small fleet under orders, whose relays, servers and robots are killed, wiped and cut off. It fails if a promise of
+[orders](../docs/orders.md#promises) breaks, or by the table above. A lift counts as a fault's end, and robots under a hold that is never lifted are left out.
+
+`persons` adds [persons](../docs/takeover.md#in-the-simulator), who take robots from models and from each other, and whose desks fail too.
+
+`hubs` does as `orders` does, for two customers on [hubs](../docs/hubs.md) in two or three zones, whose lines fail too. Each order has a customer's key or the vendor's.
+It also fails if one customer's robot gets another's order, or if any hub plans for a robot 0.5 s after its hold was confirmed.
+
+`radios-and-places` draws such a fleet and faults on random radios, lines and paths, with faults of those too.
+
+`pods` draws up to 92 robots on pods, mostly of a quick model that batches, and adds faults of single GPUs. A quarter of those fleets have radios and places.
+
+Such a fleet can be [slow](../docs/performance.md#shared-radios) with no fault at all. So it is also run without its faults and lifted orders, and the table asks for no more than that run did.
+If robots wait 5 s for a turn in that run, none counts as left behind.
+
+A comparison runs up to 60 robots, or 220 on pods, for 42 s, with and without one change. A pair that falls short gets up
+to five more seeds, and fails if the mean is three standard errors past its limit. `pinned-robots` always runs six.
+
+| property | the change | what must be kept |
+| --- | --- | --- |
+| `late-robots` | more robots, that no plan can serve | 95% of the others' metres |
+| `useless-servers` | more servers, of 700 to 2,000 ms | 99% of the metres; they work a tenth of the time at most |
+| `one-more-server` | one more in a small pool, or a tenth more that are faster | 97% of the metres |
+| `later-expiry` | 10 to 500 ms more | 97% |
+| `batching` | `batch = 16` | 97% |
+| `bad-relay` | a relay is slow, lossy or half cut off, in place of dead | 95%, and the longest wait within 5 s |
+| `bad-server` | some servers, which may be a canary, reject, plan wrongly or too little, lose requests or are late, in place of dead | 95%, and the longest wait within 5 s |
+| `pooling` | the same GPUs in pods | 97% |
+| `bad-gpu` | a pod has one more GPU, which is dead, hangs, rejects, plans wrongly or is late | 95%, and the longest wait within 5 s |
+| `pinned-robots` | more robots, pinned to a version with as many servers for each, and enough for one to join its leases | 80% of like robots' speed |

@@ -137,3 +137,23 @@ Commit 8736670, seeds 1 to 3, 120 s. The equipment costs no metres where a scena
 | `cameras` | 13,101 | 0.546 | 0.296 | 0.33 | 23.3 | 120.0 | 69% | 1,990 | 29% (27% to 31%) | 73%, 100% |
 | `cameras-batching` | 5,768 | 3.2 | 0.143 | 3.13 | 110.4 | 120.0 | 49% | 1,773 | 28% (26% to 30%) | 63%, 100% |
 | `two-paths` | 42,866 | 1.79 | 0.934 | 0.11 | 3.4 | 7.0 | 12% | 550 | 95% (95% to 95%) | 30%, 34% |
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Radios
+
+1. Robots are dealt to the cells in proportion to the cells' weights, in shuffled order.
+2. Each robot has a queue for each direction and class. A queue keeps the order of sending.
+3. A cell makes one transmission at a time, in either direction. Marked queues go first. The sender is drawn evenly from the robots that
+   have packets and the access point, which serves its robots in turn.
+4. A transmission carries one robot's packets. It takes `(access + 8 × bytes / rate) / (1 − busy)`, with 115 bytes of DTLS, UDP, IP
+   and MAC for each packet.
+5. A collision takes that time, and the packets stay queued. In a fade they take the time and are lost.
+6. A roam empties the robot's queues, and loses its packets for the gap. The robot draws a new cell by weight, and a new rate.
+7. `radio_down` silences a cell's robots for `rejoin_s`. They then join two plain cells, and come back only by roaming. With no
+   cell up, they wait for one.
+8. Nodes mark packets as they do when deployed.
+
+So a 24 kB frame is 21 packets, which take 2.4 ms at 130 Mbit/s and 11.4 ms at 26. A heartbeat and its echo take 0.4 ms.

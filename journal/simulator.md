@@ -123,3 +123,31 @@ They are fitted to the real relay of 38bda4f, with one server for two robots:
 | 1,250 at expiry 1,500 | 84 | 88 |
 | 2,500 | 86 | 77 |
 | 4,000 | 87, with 8 to 10% fresh ticks | 87, with 10% |
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Faults
+
+A site keeps most relays in reserve, so `relays:steering` names those that have robots when the fault
+is made, `relays:steering:0` the first of them, and `relays:steering:25%` a quarter. A relay with one robot to another's five, or with under a quarter
+of the mean load of those at its place only shelters strays, and is left out.
+
+### The simulator
+
+It runs the shipped logic of relays, servers and robots. With one build, one scenario gives one folder,
+byte for byte. Simulated links carry a fixed name in place of the build's, so another commit with the same logic gives the same figures.
+A fleet of 2,000 nodes or more, or of 500 with places, uses up to 16 cores (`--jobs`), with the same result. The
+everyday fleet needs 0.13 GB of memory, and 10,000 robots 2.3 GB.
+
+- **Links** have a handshake, a replay window and an 8 MB buffer, but no cryptography. Relays and servers
+  are 0.1 ms apart.
+- **Disks** sync in 0.5 to 1.5 ms, plus `sync_ms`.
+- **Ticks** run 0.08 ms after they are due.
+- **Processors.** Each node has one core. Waking costs 45 µs, a message 12 µs, each of its packets 0.6 µs
+  and a handshake's flight 100 µs. What arrives meanwhile waits, or is shed. Work that sends nothing is free.
+
+Real processes on one machine take about 0.8 ms longer from frame to motor, and so drive a few percent
+less far. A busy machine loses more. [`[network]`](../docs/scenarios.md#network) covers the delays between machines, but not their
+stalls. Compare several seeds.

@@ -85,3 +85,53 @@ when they stayed, for 30 s. The added robots there use no radio, so that only th
 
 At commit 635ee7cb, with both, on seed 7303 for 25 s after 15: 9.84 m per server-second, a fresh share of 0.962, 0.20 jolts a metre, 2.0 stops in 100 m and a
 wait of 6.2 s. The worst sites had 0.949 and 0.29 jolts. With a thin line for 15 s, its site kept 55% of its metres and the others 99%, and the wait was 10.8 s.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Who gets the slots
+
+- **Near slots are preferred.** A slot counts for 5% less with each 10 ms of round trip, and goes where it counts for most.
+- **A site borrows only model versions that its robots can use.** A slot that can drive none of them, for its version, its inputs or its server's failures,
+  counts toward the cap, and not toward the plan or the reserve. At its cap, a site trades such a slot for another, and is briefly one slot over.
+  Other sites may take all such slots but one. Pinned versions that outnumber the cap's slots take turns of 4 s.
+  A fallback takes another version's slot only until it has been tried.
+- **Small sites are dear without [pods](../docs/pods.md).** Slots are lent whole, so a site with one moving robot takes at least one. A site takes its first two slots at any
+  distance. It then prefers slots beside those, so that its calls share batches.
+- **A site asks for enough slots for [a smooth ride](../docs/pacing.md#smooth-or-far)** while `ride` is `"auto"`, even when the pool is too short for one.
+- **A server links to six sites,** and to three relays at each. The sites are drawn by hash, in proportion to their plans. So in a large region a
+  site can borrow several times its plan, but not the whole pool. If a site hears under six servers of a version, those servers link to up to 48
+  sites, until they restart. If a pool cannot reach some sites, leave those out of its key with `--site`.
+
+### Watch the region
+
+| finding | meaning |
+| --- | --- |
+| `pools_silent` | The relays answer, but every shared server has fallen silent, or robots take turns and none was ever heard. The servers may be down, so the line reads `silent`. A region gives one such finding for all those sites, and counts the pools' slots as lost. |
+
+| finding | meaning |
+| --- | --- |
+| `line_thin` | Packets to three quarters of the site's shared servers queue for over 15 ms, or over 3% are lost. Or the line is too thin for the site's frames. A delay that stays the same for 30 s is taken for a longer route. |
+
+| finding | meaning |
+| --- | --- |
+| `capacity_lost` | Replicas of a pool fell silent without draining, and others have not made up their slots. It is a fault from a quarter of all slots, or [of all servers](../docs/operating.md#the-verdict). A new replica makes up for nothing if another drains within the next 30 s, or drained since the loss was found and in the last ten minutes, as in a rollout. |
+
+### An elastic pool
+
+Scale on a watcher's `leash_fleet_elastic_slots_wanted{model_version}`, summed over sites. That is `leash_fleet_slots_wanted`, less the slots of
+working servers that are no pool's replicas. The figure stays within the site's `--max-slots`, or at 1, unless the site has replicas of its own.
+
+- The figure is what the moving robots need, and a quarter more, rounded up at each relay. It falls to 0 when no robot wants to move.
+- While no robot of a relay can be served, no server counts as working for it.
+- With no server of a version, the figure is 1 for each relay whose robots want that version. The true figure follows once a server has been timed.
+- There is a series for each version that is served or pinned. Robots with no pin count under the versions that serve them, or else under those of the
+  servers that fail, or under `any` if there is no server.
+- A site has no series while a running relay is out of sight. Its demand is then not known.
+
+Each model's probes ask the pod's server [whether that model answers](../docs/monitoring.md#health-and-metrics). So a rollout replaces the next pod only once every model of the last is warm, and a model
+that has answered nothing for a minute is restarted. So are all four if their server is down for a minute. No probe depends on a relay, so a cut line holds no rollout up.
+
+Neither file has been run by a container engine
+or a cluster: the tests run the manifest's config, probes and renewal of its secret as plain processes.

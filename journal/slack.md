@@ -60,3 +60,45 @@ a base at rest, would get a jump. The bridge now [refuses that whole brake](bugs
 Earlier runs had three fleets that skipped ticks in the same 0.2 s with no late timer, broken promises whose records were
 lost, and a skip at one boot in 900. A tick then had as little as 12.3 ms of room, and a plan's first command 2 ms. They now
 have 20 and 12. That makes such skips rarer, and explains none of them.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rule
+
+Time that every command spends on the link to the base does not count. A rise allows for the link being up to 4 ms quicker than it ever was. A brake
+[assumes a steady link](../docs/promises.md#what-they-assume).
+
+### When a tick cannot wait
+
+A tick waits 7.7 ms at most, which leaves room for a stall of 12 ms. It never waits past the lease's expiry.
+
+| if | then |
+| --- | --- |
+| a step needs a longer wait | The tick brakes by three quarters, a half or a quarter of a full step. That ends any lease, since the log has no shorter step of the plan. |
+| a lease's last tick runs within 17 ms of the expiry | The tick brakes. |
+| the base says that a command was lost | That command may still be leaving as the next tick begins, so the next step leaves 19.1 ms later. The motor loop first asks the base again, and waits longer if the command left meanwhile. |
+| a step could not leave in time | The step waits for the next tick, or is [withheld](../docs/promises.md#a-base-that-only-knows-a-timeout). |
+
+Say that one command of a brake leaves 12 ms late. The next sheds 0.06 m/s in place of 0.08, and leaves 6.1 ms into its tick.
+
+Such smaller steps lengthen one stop by 20 ms at most. Past that, the tick waits for as long as a full step needs. On a base that only knows a timeout,
+the top speed and an [eased stop](../docs/promises.md#the-eased-stop) leave those 20 ms unused. On other bases, an eased stop leaves 10 ms.
+
+### Margins in a schedule
+
+| margin | size | purpose |
+| --- | --- | --- |
+| `slack_us` | 0 to 5 ms | Softens each step of a rise, so that a late ramp wins its time back. It is three times the mean delay of the last 16 commands or so, plus what a slow link needs. A quiet board has none. |
+
+**The lapse.** A base begins to brake as a lease expires, so a late first command of the next lease would jerk it. That command therefore also suits a base that has
+braked until 14 ms into the tick. If the old lease expires 3 ms into the tick at 0.5 m/s, the command is 0.486 m/s and not 0.53.
+
+- A base that takes [renewals](../docs/promises.md#the-renewal) is spared this. The log also gets a schedule with no lapse, which starts if the renewal surely arrived in time.
+- On a keeper, the lapse keeps the commands [near the wheels' speed](../docs/bases.md#starts-and-stops-between-ticks). The first step allows for up to 14 ms, and a lapse of 34 ms also lowers the brake's commands by a tick.
+
+### In the source
+
+The guard has two halves. `Lease` counts ticks: which schedule may start, what it commands, and what cuts it short. `Pacer` holds those commands to
+real time. It can only put a step off, shorten a brake's step or end a lease early. [The journal](slack.md) has the costs.

@@ -44,3 +44,23 @@ pass on a local stop, and no log could confirm what they got. The audit found th
 - Telling the relay of the earlier start gained nothing: 0.0993 to 0.0998, against 0.1008 without.
 - A lease still loses the link's round trip and one step of the keeper. At 4 ms each way that is the whole gain, so the line should be fast.
 - A robot at rest waits for the tick, and a plan with no whole tick left is refused.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Starts and stops between ticks
+
+A keeper drives a plan from the moment that its schedule is durable until its expiry, and waits for no tick at either end.
+Say that a lease expires 7 ms into a tick at 0.50 m/s, and that the next plan is durable 25 ms later.
+
+| ms | the board sends | the log has, in m/s | the wheels |
+| --- | --- | --- | --- |
+| 0 | a *run-out*: keep to the last command until its deadline | `brake`, 0.500 | begin to brake just before 7 |
+| 20 | another run-out | `brake`, 0.448 | brake |
+| 32 | a [renewal](../docs/promises.md#the-renewal) of 0.448, for the new plan | a schedule that `renews` | rise from 0.400 |
+| 40 | the new plan's first command | `plan`, 0.442 | rise from 0.412 |
+
+The wheels are usually about 0.05 m/s behind a rising command. The keeper reports how far, and the next schedule starts that much more gently.
+Each lease still loses the link's round trip, so at 4 ms each way a keeper drives no further than `deadlines`.
+A robot at rest still waits for the tick. So does one with `stop_within_m`, whose ease covers short gaps.

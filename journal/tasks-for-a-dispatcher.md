@@ -35,3 +35,13 @@ like a robot that wants plans.
 It goes only after the last command was zero and the log's end is durable. A robot that exits after a freeze,
 while its base may be moving, stays an unheard robot. The heartbeat repeats every 50 ms until it is echoed, for
 500 ms at most. The relay keeps it apart from the link, which closes a moment later.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Traffic and the end of a shift
+
+**Keep odometry coming while the robot closes,** or the robot may not sign off. The exit needs a command of zero to leave in time, and sends
+up to five if one is lost or a tick was missed in the last stop. A base that brakes by itself must first report rest. The exit waits 0.6 s longer
+than that should take, not counting pauses.

@@ -38,3 +38,13 @@ plan has left to drive. So a frame waits one more image if that would bring the 
   log, because the relay gave no cause. The robot now logs that too, after 3 s.
 - A robot that was moved to a new version with a fallback stayed on the fallback. Its relay asked
   for no slots of the new version, and never probed those that it had.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A goal image
+
+`goal_image` is a whole JPEG of up to 256 KiB. Only a server with [`[model.goal]`](../docs/models.md#keys) plans for it. The queue holds
+64 MiB of them. Each crosses the radio once, [in parts](../docs/networks.md#frames-and-goal-images), and again only to a relay that
+lacks it. The relay adds it to each request, and a server refuses a frame whose goal does not match its digest.

@@ -56,3 +56,61 @@ frame, or a stand-in, behind the one that was still crossing. Both now wait, and
 
 - [A takeover is slow under heavy jitter.](bugs/slow-takeover-under-jitter.md)
 - A relay of 0.4.0 asks for no samples. A robot that left one as too slow, for a relay that hears other servers, stays away until its present relay fails it.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### How a robot chooses its relay
+
+Relays tell robots [which of them steer](../docs/deploy.md#relays-that-steer-and-reserves). A robot ranks those by a hash of both names. The first is
+its *home*, and the next is its *standby*. The robot judges its relay only against that standby. A fault of the robot's own radio
+harms both alike, and so seldom moves it. A customer's robot also keeps [a link in another zone](../docs/hubs.md#when-a-zone-is-lost).
+
+For example, the switch port of `relay-a` begins to lose a fifth of its packets. Its robots find that their standbys echo heartbeats more
+surely, and move within about 2 s. They avoid `relay-a` for 32 s. If the port has been mended by then, they go home.
+
+| the robot moves because | how it knows | which takes |
+| --- | --- | --- |
+| its relay is **dead** | The standby has echoed three heartbeats, and the relay none. On a lossy path the robot waits for up to eight. A relay that is taking a slow frame says so every 25 ms, and is not dead. | about 100 ms in the robot's turn, and several times a radio's jitter |
+| | The relay drains, has had no server for 1.2 s, or [misses servers that another hears](../docs/networks.md#when-a-line-or-a-relay-fails). | one heartbeat |
+| the standby is **clearly better** | The relay has lost 7 rounds of [the race of heartbeats](../docs/networks.md#the-two-races), or up to 20 on a lossy radio. | under 1 s for a slow relay, about 2 s for a lossy one |
+| | The relay has lost 10 rounds of [the race of frames](../docs/networks.md#the-two-races). | under 2 s if frames are lost, and a few more if they are late |
+| | The standby has [better servers](#relays-that-hear-different-servers). | about 1 s |
+| the standby is its **home** | The standby ranks higher, and has been as good. | under 1 s from a reserve, otherwise up to 5 s |
+
+A robot that holds a plan which has yet to start waits up to 60 ms for it, since a move would void that plan.
+A robot that hears no relay at all, as in a slow roam, keeps its own for 4 s.
+
+### The two races
+
+**Heartbeats.** The robot sends one to each relay at the same moment. A relay loses that round if its echo is missing, or is later than the other's by
+20 ms plus the radio's jitter. A poor path to the servers adds to a relay's time. A round that the standby loses undoes four of the other's. No round starts
+while the robot's own frame or goal image fills its link.
+
+**Frames.** Heartbeats can pass where frames wait or are lost. So while frames go missing, or are late and the robot crawls, the robot sends
+both relays a full-sized packet once a second. A relay's distance does not count. A full radio delays both packets alike, and moves nobody.
+
+### Going back
+
+| the robot left its relay because that | and may return |
+| --- | --- |
+| was silent | after 2 s, if the robot is at a reserve |
+| was slow or lossy | after 32 s. Meanwhile a third relay is the standby. |
+| lost the race of frames | once eight full-sized packets in a row have arrived promptly |
+
+Two things cut the 32 s short. The robot returns at once if its new relay has no server that is in time for it. If the new relay hears under half of
+the old one's slots, the robot returns once the old one has lost no round for 3 s.
+
+### Relays that hear different servers
+
+Let every relay hear every server, and none of this moves a robot. Otherwise a robot prefers a standby with 4% more sound slots, or four times as many
+if over four relays steer. It also prefers one whose servers answer in time, where its own relay's do not.
+
+A relay is *poorly served* if it hears under half of another's slots. So is one whose servers mostly reach another relay sooner (by 20 ms, plus half
+the round trip) or more surely (by a fifth of their messages). Such a relay ranks last. Its robots move within about 5 s, unless their own path to the
+next relay costs more than it saves. If their requests had filled its path to the servers, it stays last for a minute after they leave.
+
+A relay whose servers are all broken counts as having no slots. So does one whose requests have reached no server for 2 s.
+While a standby's servers are broken or too slow, the standby tries them with copies of its
+robots' frames and goal images, at most ten frames a second in all. So robots return once the servers are mended, and not before.

@@ -67,3 +67,29 @@ The false halts that remain are on counts of 3.5 cm at 10 Hz, and on noisy turns
 - A ride that is all jolts is still a little rough, so it needs one or two stops of 530 ms, and three to five of 470.
 
 It changes no command of a sound robot, so it costs no metres.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A base that does not follow
+
+The promises are about commands, and a base with its own limiter stops later than the log says. So odometry
+must lie between half the slowest command of the last `lag_ms` (200) and a tenth over the fastest, give or take
+`speed_noise` (0.08 m/s) or `turn_rate_noise` (0.3 rad/s). Distance outside that band is summed, so the errors of
+coarse encoders cancel. After a gap of over 0.2 s, readings may show the speeds from before it for `lag_ms`. At the
+default noise, the robot halts if it is:
+
+- **Too fast,** by 6 cm plus `lag_ms` of travel, or by 1 cm that grew for 0.2 s: a limiter, weak brakes, a slope or
+  late odometry. Only a person ends the halt, with `clear_fault()` or a [release](../docs/ros.md#releases) on ROS. One wild reading,
+  as from a counter that wraps, is passed over unless a second comes within 3 s.
+
+- **Unwatched,** for a second of driving: its odometry has ceased, or cannot be judged. That is so if a stamp does not rise or is
+  over a second old, or a speed is NaN or over 20 m/s or 100 rad/s. The next sound reading ends the halt. A stamp in the
+  future counts as now, if it rises at least half as fast as time passes.
+
+### How long stops take
+
+The robot halts once slow stops are over by 60 ms in all, unless a sound stop from such a speed has come between. So a loaded robot that takes 530 ms
+halts in its first stop, and one that takes 470 in its second. One stop from under 4.5 times the noise is never enough.
+Odometry that bends where the commands did not is rough, and its stops get the benefit of the doubt. A stop that needs that benefit is not sound, and adds up to 5 ms.

@@ -75,3 +75,12 @@ given stalls of 12 ms on each tick of an ease, from 19 speeds:
 | a whole tick | three fit | two fit |
 
 So an ease leaves half a tick, or a whole one under a timeout. The price is that a third stall in one eased stop can cost a tick.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### descriptor_base
+
+- If a controller that only knows a timeout leaves a command in the queue until the wheels should have stopped, Leash queues a zero behind it.
+  If such a controller usually leaves commands there for over 12 ms, plans must start that much sooner.

@@ -41,3 +41,35 @@ DTLS drops a packet that 64 later ones have overtaken, and OpenSSL cannot widen 
 87 kB is lost if a network reorders a later heartbeat ahead of all of it. With four robots and 1 ms
 of jitter, `fresh_share` was 0.79 with 512 kB frames and 0.83 with 24 kB (one run each, on a busy
 machine).
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Networks
+
+| network | what Leash does |
+| --- | --- |
+| a name that moves | It is looked up again twice a second while its relay does not answer, or no relay has work for the node. A robot or relay that has its links asks no name server. A server looks up its `relays` every 5 s, since it tells the relays their addresses. |
+| a slow or failing name server | Nodes and watchers go on with the last answer. Nodes warn. Only a name's first look-up is waited for. |
+| a relay that restarts | Where up to four relays steer, a node that hears none for 0.6 s shakes hands beside its link, and moves if that stays silent. Any link is given up after 1.3 s of silence. |
+
+| network | what Leash does |
+| --- | --- |
+| a long path | A handshake takes three round trips, and is not given up while replies come. An operator's command bears a round trip of up to 2 s. |
+
+| network | what Leash does |
+| --- | --- |
+| a robot or server whose address changes | Its relays follow it from its next packet, with no handshake and no new epoch. If it must switch between IPv4 and IPv6, it dials again within 1.3 s. |
+
+| network | what Leash does |
+| --- | --- |
+| a stale address translation, as after a pod is replaced | After three unanswered hellos, a robot, server or archive tries three from a new source port, then three from its usual one, and so on. A relay keeps its own port, so give relays untranslated addresses for each other. |
+
+| network | what Leash does |
+| --- | --- |
+| a path that drops the voice class | Each link [tests its marks](../docs/networks.md#classes-of-traffic), and does without. |
+| packets that overtake others | DTLS drops a packet that 64 later ones have overtaken. Once a link has lost one so, packets that are so far ahead wait for the missing ones, for 4 to 16 ms at most. |
+| no UDP segmentation offload | Packets are sent one by one. |
+| loss | Frames carry as much [parity](parity.md) as the measured loss calls for. Any loss in the last 5,000 packets counts as at least 0.1%. What is lost all the same [goes again](../docs/pacing.md#what-is-lost-goes-again). |
+| a slow link, or a short queue | [Frames and goal images](../docs/networks.md#frames-and-goal-images) go at its pace. |

@@ -63,3 +63,18 @@ The last two differ by less than their seeds do. With real processes on a 350 ms
 ## What is left
 
 - A robot names one cell, so its relay books Wi-Fi air for frames that go by 5G.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Two radios
+
+The robot keeps a DTLS session on each interface. Its relay sees one link, so a change of radio needs no handshake and no new epoch.
+
+| what | goes by |
+| --- | --- |
+| heartbeats, plans and other messages of one packet | every interface. The first copy counts. |
+| a frame | the first interface, unless a later one has lately delivered frames a quarter sooner |
+| a frame that has not arrived in its usual time, plus 10 ms and its jitter | the next best interface too. Frames stay there until a copy gets through the first. |
+| one frame in 16 | the idle interfaces too, to time them. One that is listed after the interface in use gets a copy only every 15 s |

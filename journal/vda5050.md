@@ -29,3 +29,23 @@ Only the last row's other way was built and seen to fail. The rest were argued.
 
 Pacing is untouched, so no simulated figure changes. A robot with the table has two more threads, which took 0.13% of a core while it drove and sent five states a second, on a busy machine. The tick thread gains one reading of the clock and one
 atomic store, which tell when the robot last stood. At 1 m/s and the default tolerance, a slow edge's limit begins about 1 m before its first node, and ends 0.5 m after its last.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### How an order is driven
+
+| subject | rule |
+| --- | --- |
+| the first node | The robot must be within its `allowedDeviationXY` or `node_tolerance_m`, whichever is more. At the last traversed node, half a second's drive is allowed besides, for braking. The robot then reaches the node as it does any other, but goes back to a node that it has traversed only for an action or a heading. |
+
+| subject | rule |
+| --- | --- |
+| `maxSpeed` | A [speed limit](../docs/promises.md#a-speed-limit-at-run-time) that also [slows turns](../docs/vda5050.md#turns-on-a-slow-edge). It begins early enough to brake for the edge, and ends once the robot has left the range of the edge's last node, or stands at the end of its base. It also holds where a detour, or the way back, is nearest to that edge, within `max_detour_m` of its ends. |
+
+### Restarts and old messages
+
+| event | what happens |
+| --- | --- |
+| Another broker sends an old connection's will. | The robot says `ONLINE` again, if the access lists let it read its own `connection`. |

@@ -44,3 +44,20 @@ both runs were undisturbed show no loss. No run broke a promise.
   robots out.
 - Installing Debian's Prometheus to get `promtool` enables a server at every boot. The check now
   unpacks the package instead.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The live page
+
+`leash run` and `leash demo` start a watcher too.
+
+Click a robot, or type part of its name, for its last 30 s of frames, answers and leases. The page's address then names that robot. Plots hold ten
+minutes, with gaps where nothing was known. If the watcher gives nothing new for 4 s, the page's verdict is "Not known".
+
+Speeds and metres come from a robot's odometry, or from its commands if it gives none. They count all that the wheels drove, so they run a little above
+a report's metres of route. Waits, and the metres under each model version, always go by commands.
+
+Relays tell each other their `http`. Browsers ask only the watcher, which asks each relay once a second. On an
+AMD EPYC core, that holds up a relay of 2,500 robots for 0.9 ms. A watcher of 10,000 (`tests/ops/big_relay.py`) takes 2.4% of a core.
