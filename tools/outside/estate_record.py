@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from history_record import Record, Robot, Server
+from history_record import ROS, Record, Robot, Server
 
 ZONES: dict[str, tuple[str, ...]] = {
     zone: (f"{zone}-1", f"{zone}-2") for zone in ("east", "west", "north")}
@@ -50,3 +50,10 @@ class EstateRecord(Record):
         self.restraints = {machine: [(self._time(at), json.loads(text))
                                      for at, text in self._lines(machine, "restraints", 2)]
                            for machine in ROBOTS}
+
+    def _lines(self, name: str, word: str, fields: int) -> list[list[str]]:
+        """An estate has no ROS robot or fleet manager, and a desk may never have driven."""
+        may_lack = name in (f"{ROS}.base", "broker.manager", *(f"{who}.model" for who in DESKS))
+        if may_lack and not (self.folder / f"{name}.txt").exists():
+            return []
+        return super()._lines(name, word, fields)

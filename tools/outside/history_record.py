@@ -129,6 +129,5 @@ class Record:
         return (int(at_us) - self.began_us) / 1e6
 
     def _lines(self, name: str, word: str, fields: int) -> list[list[str]]:
-        path = self.folder / f"{name}.txt"
         return [line.split(" ", fields)[1:] for line in
-                (path.read_text().splitlines() if path.exists() else []) if line.startswith(word)]
+                (self.folder / f"{name}.txt").read_text().splitlines() if line.startswith(word)]

@@ -13,7 +13,7 @@ import sys
 import time
 
 import leash
-from curves import turn_of
+from curves import ESTATE, turn_of
 
 DRIVES_AT = 0.3  # A desk cuts the speed to a limit, and not the turn, which would change the curve.
 key, relays, name, server, speed, seed = sys.argv[1:]
@@ -45,7 +45,7 @@ def rescue(desk: leash.Desk) -> None:
             say("taken", json.dumps(desk.state()))
         picture, robot, captured = see(desk)
         time.sleep(rng.choices([0, 0.3, 0.45, 0.7], [30, 1, 1, 1])[0])
-        turn = turn_of(int(server), robot, captured)
+        turn = turn_of(ESTATE, int(server), robot, captured)
         say("answer", robot, captured, turn, 1)
         desk.drive(picture, DRIVES_AT, turn * DRIVES_AT / float(speed))
     if rng.random() < 0.25:

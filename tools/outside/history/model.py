@@ -1,6 +1,6 @@
 """A model whose plans name their server, robot and frame, by their curve.
 
-  model.py SERVER_INDEX VERSION SPEED [PORT]
+  model.py SERVER_INDEX VERSION SPEED [PORT_IN_AN_ESTATE]
 
 A robot's instruction begins "robot INDEX", and robot.py describes its state. The model prints its
 first answer to each frame: when it came, the robot's index, the frame's time, the rate of turning,
@@ -18,12 +18,13 @@ from typing import Any
 
 import msgpack
 import websockets
-from curves import turn_of
+from curves import ESTATE, REGION, turn_of
 from websockets.exceptions import ConnectionClosed
 
 STEPS, DRIVEN_STEPS = 20, 8
 LOAD_S, SOUND_S = 75, 68
 server, version, speed = int(sys.argv[1]), sys.argv[2], float(sys.argv[3])
+fleet, port = (ESTATE, int(sys.argv[4])) if sys.argv[4:] else (REGION, 8000)
 rng, began, answered = random.Random(server), time.monotonic(), set[tuple[int, float]]()
 
 
@@ -33,7 +34,7 @@ def answer(prompt: str, state: tuple[float, ...], rows: int) -> bytes:
     first = rest = struct.pack("<2f", 0.7 * math.sin(mixed), 0.7 * math.cos(mixed))
     robot, captured = round(state[1] % 100 * 100), state[3 if state[1] > 50 else 0]
     if prompt.split()[:2] == ["robot", str(robot)]:  # A trial may give a frame another's task.
-        turn = turn_of(server, robot, captured)
+        turn = turn_of(fleet, server, robot, captured)
         first = struct.pack("<2f", speed, turn)
         if (robot, captured) not in answered:
             answered.add((robot, captured))
@@ -62,7 +63,6 @@ async def serve(socket: Any) -> None:
 
 
 async def main() -> None:
-    port = int(sys.argv[4]) if sys.argv[4:] else 8000
     async with getattr(websockets, "serve")(serve, "127.0.0.1", port, ping_interval=None):
         await asyncio.Future()
 
