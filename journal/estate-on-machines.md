@@ -78,7 +78,7 @@ So three quarters of the loss in fresh share is common to all, and lies on the w
 
 ## What broke
 
-- **Skipped ticks.** The two that the audit did not excuse, and seven in the first tenth, are of one kind; five of those nine were read row by row. Each fell in a brake, after earlier stalls had put its steps up to 15 ms behind.
+- **Skipped ticks.** The two that the audit did not excuse, and seven in the first tenth, are of one kind; seven of those nine were read row by row. Each fell in a brake, after earlier stalls had put its steps up to 15 ms behind.
   One more stall of under 8 ms then cost the tick. [The promises](../docs/promises.md#what-they-assume) name that limit, and the audit of that build did not know it.
 - **A lost zone** kept 69% of the pace from its third second, and a robot went 14 s without a plan. The aims are 80% and 10 s.
 - **Twice the robots, all starting at once.** Nothing moved for 12 s, and the fleet reached its pace only after 45 s. Every robot that boots dials each listed hub, and the estate lists six.
