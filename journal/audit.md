@@ -75,3 +75,31 @@ Nothing excuses two commands that are too close. A step of the brake may be
 both when it left and 7.7 ms into its tick, or at the lease's expiry. Only a recorded stall waives the first, since that may have come after
 the step was chosen. One stop may be short by a whole step in all. Logs alone must state that time. Nothing passes for an
 ease once the log says that the full brake began.
+
+### What breaks a promise
+
+The limits are the scenario's own.
+
+- **P1:** by the camera's record, a plan starts after `accept_within_ms`, or a planned tick ends or stays
+  valid after `expire_after_ms`.
+- **P2:** a plan starts that is not for a newer frame, comes back after braking, or is of an earlier epoch.
+- **P3:** the robot brakes too gently, or still moves 300 ms after its lease. A moving command is valid
+  for over 40 ms.
+- **P4:** a command is too fast, or over a `speed_limit` fault without braking fully. A change of speed
+  exceeds one tick's, or needs over 1 ms more than passed between any two commands. A tick is missed. A
+  robot crashes, or gives no command within 10 s.
+- **P5:** the log lacks a command, confirms one that was never sent, or credits it wrongly. The named
+  relay and server must have sent that plan, and the command must head for it as fast as the limits allow,
+  given the logged speed limit and [margins](../docs/ticks.md).
+
+### report.json
+
+- `failovers`: for each fault of relays, their `robots` and `robots_stopped`. `without_lease_ms` is over each
+  robot's longest time without a lease in the next 5 s, and `before_ms` in the 5 s before. A gap that touches those
+  seconds counts whole. Both include waits
+  between turns, but not a new instruction's first second.
+
+### Logs alone
+
+A deployed robot's confirmed ticks are judged by its logged limits and plans. No missed tick is excused,
+since a log cannot show whether the host stalled. A command that the base's controller read too late counts as one. Nothing is written. Folders that have a boot in common are read as one log, and links are followed. The report lists what logs cannot show, such as when commands left.

@@ -168,3 +168,15 @@ Metres a second of 22 robots, 3 relays and 2 servers, for 40 s on three busy AMD
 | 100 ms, batches of 4, over KServe | 0 | 9.7 | 8.9 |
 
 `bench/capacity/check FLEET.toml` makes that comparison for each pool of an answer.
+
+### Measured latencies
+
+For a model that batches, `leash server server.toml --check` prints a `curve` to pass as `--curve`. Times from inside the model's process leave out decoding and
+the connection, and so promise too much. Give `--latencies` too, or the scenario's spread and tail still apply. If the two disagree about one frame's
+median by over 5%, the quicker is scaled to the slower, and the answer says so.
+
+### The radio
+
+With [`[[radios]]`](../docs/radios-and-places.md#radios) in the scenario, each answer also says how many cells the wanted share needs, given
+enough servers. The radios keep their share of crowded cells. If no number of cells gives that share, the answer is for nearly the
+most. In the JSON, each expiry then has `radio`, with `cells`, `cells_needed` and `fresh_share`. A `radio_down` fault rules that answer out.

@@ -90,3 +90,12 @@ either: each valid node of the keyring must have been heard under the newest sec
 Four files each had a reader and a writer. `HighWaterMark` now reads the file again before each write, and only raises it. A node that cannot write
 its notes does not start. A reload only warns, since refusing would leave a revoked key working. A robot on its first key has nothing to note, so it starts.
 `KEYRING.issued` lost the two lines that served the guess, which 0.4.0 does not need.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Change keys while the fleet drives
+
+A node moves its links to a new key one by one, beginning within 6 s. Once any relay takes the new key, every link
+under the old key ends, within 30 s of the install. While no relay takes the new key, the node keeps its old links.

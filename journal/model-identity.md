@@ -89,3 +89,17 @@ releases, side by side. No difference showed. Only runs that were short of proce
 
 `scenarios/batching.toml`, over 40 s, drives the same to the last digit with `names_loads` true and false: 11.39 and 10.91 m for each
 server-second, on seeds 1 and 2. Each reload now costs a new proof, which is about 8 s of smaller batches for a 72 ms model with 16 rows.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Reloading weights
+
+The block waits for running calls, and new calls wait for the block, so keep it short. Later replies name the given version and a
+new load. `loading(version, new_infer)` also replaces the function. If the block raises, every call fails until another block succeeds.
+That block keeps the failed block's function only if it tries the same new version again.
+
+Reload on a thread of its own, as above. `loading` is safe inside `infer` or a signal's handler too, but there the reload holds up
+serving and fails the call that it interrupts, and an exception in a handler can end the process. A block that runs inside another, as after two quick
+signals, counts as failed.

@@ -16,3 +16,14 @@ cut left 0 of 284 commands, the robot then drove 0.90 m/s under a saved limit of
 `hardware = "pretend"` is one line, since a simulator needs all three waivers: the folder, the camera and the priority. Each boot's first record holds it.
 The mount table names the device under btrfs, and tells `fuse-overlayfs`, which rootless containers use. Both passed at first, as did a loop device whose file was deleted.
 A loop device whose file cannot be seen passes, since containers on sound disks look the same. So does another FUSE or network file system in memory. That falls under the assumption that a sync is honest.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Pretend hardware
+
+A robot does not start if a power cut could take its log, and with it the saved limits. Leash refuses a log folder on
+tmpfs, ramfs, a RAM disk, an overlay, or a loop device whose file is deleted or seen to be in memory. An overlay is refused even if a disk lies under it, since that cannot be seen from
+inside. On a read-only root or in a container, mount a real partition or volume at `[log] folder`. An archive's folder
+is held to the same rule.

@@ -47,3 +47,16 @@ versions below, and then drives a Python robot through a VDA 5050 order. Other l
 | protobuf, which is Debian's on `aarch64` | 3.12 | 3.21.12 |
 | Boost | 1.74 (Debian's) | 1.83 |
 | nlohmann-json | 3.10.5 | 3.11.3 |
+
+### Priority and memory
+
+The motor loop must wait for neither a core nor a page. The robot asks for real-time priority 40
+(`LimitRTPRIO=40`, or `ulimit -r 40`), and does not start if that is refused. With
+`require_real_time = false` it starts all the same, and a busy computer can then make it miss ticks. The message names each cause that holds:
+
+| cause | mend |
+| --- | --- |
+| The limit is below 40. Root in a container is usually bound by it too. | Raise it, as above. |
+| A filter of system calls forbids it. | `RestrictRealtime=no`, or the container's seccomp profile. |
+| The kernel has `RT_GROUP_SCHED`, and the control group's `cpu.rt_runtime_us` is 0. | Give that group and its parents a budget. |
+| None of those. That leaves `RT_GROUP_SCHED` under cgroup v2, which shows no budget, or a security module. | `sysctl kernel.sched_rt_runtime_us=-1`. A runaway real-time thread can then take a whole core. |

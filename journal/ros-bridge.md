@@ -185,3 +185,9 @@ Cyclone and from Fast DDS 2.9. Release 0.1.0 also worked with
 `rclpy` and `ros2 topic` on Humble (both middlewares) and Jazzy (Cyclone), built from source. The
 `diff_drive_controller` settings, and how it reads stamps, were checked against its source, in releases 2.54.1, 4.43.1, 5.19.0 and 6.11.1.
 The request for `cmd_vel_timeout` follows the source of both middlewares, and has been answered only by the tests' nodes.
+
+### Discovery
+
+DDS restarts when the computer's addresses change, or when a node that is not on Cyclone comes back after its lease
+(20 s by default) has run out. The robot brakes first, and stands for about 11 s. Orders are heard meanwhile, but
+tasks may have to be sent again.

@@ -100,3 +100,17 @@ Every packet of a message was taken to carry its stamp. Cyclone stamps only the 
 computer's, and was refused.
 
 The first port of the test for a limit lost behind images passed on 0.4.0 too. The rig's small picture never filled the socket.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### On the robot
+
+- **A repeat lifts nobody else's hold or limit, and ends no park.** To lift one, a node whose last word was false says true, and then false.
+  A node may give its last instruction or pin again after 3 s of silence, unless it has ever repeated itself needlessly.
+- **An order undoes only what the robot had heard before the order was given,** by its stamp. After a lost message, the order counts as
+  given when its publisher last said something else. A latched message that is over 5 s old lifts only its own publisher's hold or limit.
+- **After a restart,** the last latched instruction and pin are obeyed once more. So is a repeated instruction, unless it was done.
+- **After a start, a restart of DDS or a pause of over a second,** the robot stands for 10 s while every node is found. Of the orders that come
+  meanwhile, the strictest stands, and a park wins.

@@ -151,3 +151,10 @@ everyday fleet needs 0.13 GB of memory, and 10,000 robots 2.3 GB.
 Real processes on one machine take about 0.8 ms longer from frame to motor, and so drive a few percent
 less far. A busy machine loses more. [`[network]`](../docs/scenarios.md#network) covers the delays between machines, but not their
 stalls. Compare several seeds.
+
+### The test equipment
+
+Both commands share it. Robots are differential-drive and do not collide. A trip leads to a goal on a
+random bearing, and ends within 0.5 m of it. The base discards a late command, and brakes by itself
+when one lapses. The fake model sees a JPEG, the pose, the velocity and the instruction. It sleeps, then
+returns 20 velocity steps of 100 ms. Nothing outside it learns a latency beforehand.

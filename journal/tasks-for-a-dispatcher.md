@@ -45,3 +45,8 @@ These details stood in the manual, which keeps only what a user acts on.
 **Keep odometry coming while the robot closes,** or the robot may not sign off. The exit needs a command of zero to leave in time, and sends
 up to five if one is lost or a tick was missed in the last stop. A base that brakes by itself must first report rest. The exit waits 0.6 s longer
 than that should take, not counting pauses.
+
+### The end of a shift
+
+A clean exit at rest is a sign-off, and raises no alarm. The log and the relay get the number of unfinished
+tasks, and the first ten. After it has braked, the exit waits for a relay to answer, and dials again for up to 3 s.

@@ -93,3 +93,15 @@ default noise, the robot halts if it is:
 The robot halts once slow stops are over by 60 ms in all, unless a sound stop from such a speed has come between. So a loaded robot that takes 530 ms
 halts in its first stop, and one that takes 470 in its second. One stop from under 4.5 times the noise is never enough.
 Odometry that bends where the commands did not is rough, and its stops get the benefit of the doubt. A stop that needs that benefit is not sound, and adds up to 5 ms.
+
+### A base that does not follow
+
+- **Too slow,** for 0.2 s and 6 cm: a base that is off or blocked. The halt ends 3 to 4 s later, or 3 s after a push. A blocked robot may
+  bounce by 16 cm. If the robot moves further than that, or moves again after it was blocked at two places in a row, it is too fast:
+  the base acts late. Pushing or pulling the robot looks the same, so park it, or put its local stop on, before you move it. If it is blocked again before it has driven, wait 3 s too.
+
+### How long stops take
+
+Odometry that is averaged for too long looks like a load. `diff_drive_controller` averages 10 updates, which suits the default `lag_ms` from an
+`update_rate` of 100 Hz, or 50 if the motors lag by 50 ms or less. Below that, lower `velocity_rolling_window_size` until it spans 100 ms.
+Raising `lag_ms` works too, but lets slower stops pass.

@@ -49,3 +49,12 @@ These details stood in the manual, which keeps only what a user acts on.
 | event | what happens |
 | --- | --- |
 | Another broker sends an old connection's will. | The robot says `ONLINE` again, if the access lists let it read its own `connection`. |
+
+| event | what happens |
+| --- | --- |
+| The broker is lost. | The robot drives to the end of its base and stands. It dials again each second, at each address of the broker's name, and then reports its state. A silent loss is noticed within 30 s. |
+
+### Turns on a slow edge
+
+No point of the robot passes `maxSpeed`. Leash takes the farthest point to be `length_m` ahead of the axle and half of `width_m` aside,
+and slows each plan along its path. A robot of 0.8 by 0.5 m turns on the spot at 0.24 rad/s on an edge of 0.2 m/s.

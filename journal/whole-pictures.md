@@ -81,3 +81,28 @@ beat that: 300 of 300 frames were taken, and now only the first 12. Samples of c
 A fixed banner along the top has the bytes of an old start, so 59 of 60 such frames are dropped. No rule can tell the two apart, and the message names both.
 
 The simulator's robots do not pass through this filter, so its metres are unchanged.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### JPEGs
+
+A decoder invents the missing part of a JPEG, so Leash counts the coded blocks first, also for `pixels = "jpeg"`.
+
+| a frame | what happens |
+| --- | --- |
+| is padded, or lacks its end marker or Huffman tables, or has stray header bytes | it is taken, without the padding |
+| has an EXIF orientation | the model gets it upright |
+| is cut short, or has lost a part | it is dropped, with the reason |
+| has over 16 varied bytes before its end marker, or is arithmetic-coded | it is dropped, with the reason |
+| is progressive | the robot drops it, since a lost part cannot be counted. Only a rendered camera may give such JPEGs |
+| is no JPEG | `pixels = "jpeg"` passes it on |
+
+### Past frames
+
+- The model gets them oldest first. If there are too few, the oldest is repeated.
+- A picture that was damaged, or came twice, is left out.
+- The history starts anew after a pause of twice their spacing, two camera periods or 250 ms, whichever is longest.
+- The lease is tied to the newest picture.
+
