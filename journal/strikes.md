@@ -36,6 +36,25 @@ The last pod has no third GPU, so it loses the two hangs whole. In virtual time,
 | a third hang, for a task that has been answered | On site 59 of `bench/sites.py`, two calls from a heavy tail barred a sound robot, which waited 25 s in place of 13. |
 | no bar if only some frames hang | Such a robot lost the share that its account had always given it. |
 
+## Bars in doubt
+
+Two bars fell on sound robots. Four models were killed 0.1 s apart, and a robot whose call and whose test both met a kill stood for 2 minutes, with its frames blamed.
+And after two bad tasks, no task lifted the second bar, of 8 minutes. In both cases the evidence was not about the robot's present task alone: the model had answered that task, or had never seen it.
+
+Such a bar now ends with one more test, once the pool has as many GPUs at work as when the failed test left. So the test replaces a GPU that the robot struck, and adds none to those that are down.
+The wait is the outage times 1, 4, 16 or 64, by the robot's bars. Without that factor, a stream of bad tasks would keep one GPU down for good.
+
+| | before | after |
+| --- | --- | --- |
+| a sound robot meets two crashes, of models that are back in 5 s | stands for 120 s | drives within 12 s |
+| a sound task follows two bad ones, on models that are back in 2 s | stands for 480 s | drives within 18 s of the last crash |
+| a task that the model has never answered crashes it: GPUs struck | 2 | 2 |
+| a task that it had answered begins to crash it | 2 | 3, of which 2 are down at a time |
+| a new bad task every 5 s for 150 s, on models that are back in 15 s | 3 | 4 |
+
+We first thought of acquitting a robot if other GPUs died without its frames. That fails for a pod of two, and acquits each of several robots that share a bad task.
+A fixed short bar fails too: a model that loads for 2 minutes would lose five GPUs before the first was back.
+
 ## Options that were not built
 
 - **Two failures in a row, anywhere.** Killing all models at once, or a release that crashes on any real frame, would bar the fleet.

@@ -27,7 +27,7 @@ class FrailGpu final : public server::Model {
   FrailGpu(rig::Switchboard& board, Duration first_row) : board_(board), first_row_(first_row) {}
 
   void load() { listener_->on_model_ready(board_.now(), "v1"); }
-  void crash(Duration down_for = 15s) {
+  void crash(Duration down_for) {
     if (std::exchange(is_down_, true)) return;
     listener_->on_model_lost(board_.now());
     server::Failure failure({"the connection was lost"});
@@ -44,6 +44,8 @@ class FrailGpu final : public server::Model {
   int bad_calls = 0;
   Duration stall{};  // Of every call.
   std::string hangs_on = "hang";
+  std::string crashes_for = "nobody";
+  Duration loads_in = 15s;  // After a call has crashed it.
 
  private:
   void open(Instant /*now*/, server::ModelListener& its) override { listener_ = &its; }
@@ -59,12 +61,14 @@ class FrailGpu final : public server::Model {
       outputs.emplace_back(rig::straight_ahead(static_cast<float>(random.uniform(0.8, 1))));
     }
     const bool hangs = tasks.contains(hangs_on);
-    const bool crashes = tasks.contains("crash");
+    const bool crashes = std::ranges::any_of(call.rows, [&](const server::ModelRow& row) {
+      return row.robot == crashes_for || row.observation.instruction().starts_with("crash");
+    });
     bad_calls += hangs || crashes ? 1 : 0;
     running_[call.id] = outputs.size();
     const Duration takes = hangs ? 3s : stall + first_row_ * (3 + std::ssize(outputs)) / 4;
     board_.after(takes, [=, this, id = call.id] {
-      if (crashes && running_.contains(id)) return crash();
+      if (crashes && running_.contains(id)) return crash(loads_in);
       if (running_.erase(id) > 0) listener_->on_model_done(board_.now(), id, outputs);
     });
   }
@@ -226,16 +230,60 @@ INSTANTIATE_TEST_SUITE_P(Strikes, BadTask,
                                          Layout{"WideModels", 4, 1, 1, 8, 3}),
                          [](const auto& one) { return one.param.name; });
 
-TEST(Strikes, BarARobotForLongerEachTimeAndNoFurtherTaskLiftsThat) {
+TEST(Strikes, BarARobotForLongerEachTime) {
   FrailFleet fleet({});
   fleet.set_task(0, "crash");
   fleet.board.run_for(110s);
   EXPECT_EQ(fleet.bad_calls(), 2);
   fleet.board.run_for(20s);
   EXPECT_EQ(fleet.bad_calls(), 3);
-  fleet.set_task(0, "hang");
   EXPECT_GT(fleet.least_fresh_share(150s, 1), 0.97);
   EXPECT_EQ(fleet.bad_calls(), 3);
+}
+
+// Each GPU is down for 15 s. The second bar waits four times as long, and the third sixteen.
+TEST(Strikes, LetAStreamOfBadTasksTakeGpusEverMoreRarely) {
+  FrailFleet fleet({});
+  double least_share = 1;
+  for (int task = 0; task < 30; ++task) {
+    fleet.set_task(0, fmt::format("crash {}", task));
+    least_share = std::min(least_share, fleet.least_fresh_share(5s, 1));
+    EXPECT_LE(fleet.bad_calls(), task < 6 ? 3 : 4) << task;
+  }
+  EXPECT_GT(least_share, 0.9);
+}
+
+TEST_P(BadTask, ThatComesTwiceDoesNotOutlastASoundOne) {
+  FrailFleet fleet(GetParam());
+  for (FrailGpu& gpu : fleet.gpus) gpu.loads_in = 2s;
+  for (const std::string task : {"crash 1", "crash 2"}) {
+    fleet.set_task(0, task);
+    fleet.board.run_for(6s);
+    EXPECT_THAT(fleet.view_of_first().reason, HasSubstr("for now; its task is \"" + task));
+  }
+  fleet.set_task(0, "go home");
+  fleet.board.run_for(12s);
+  EXPECT_GT(fleet.least_fresh_share(2s), 0.8);
+  EXPECT_EQ(fleet.bad_calls(), 3);
+}
+
+// Models that are killed one after another can do the same to a sound task.
+TEST_P(BadTask, ThatTheModelHadAnsweredIsTestedAgainOnceItsGpusAreBack) {
+  for (const bool is_sound : {true, false}) {
+    FrailFleet fleet(GetParam());
+    for (FrailGpu& gpu : fleet.gpus) {
+      gpu.crashes_for = "r0";
+      gpu.loads_in = 5s;
+    }
+    fleet.board.run_for(4s);
+    EXPECT_EQ(fleet.bad_calls(), 2);
+    EXPECT_THAT(fleet.view_of_first().reason, HasSubstr("waits for their return"));
+
+    for (FrailGpu& gpu : fleet.gpus) gpu.crashes_for = is_sound ? "nobody" : "r0";
+    fleet.board.run_for(8s);
+    EXPECT_GT(fleet.least_fresh_share(is_sound ? 2s : 10s, is_sound ? 0 : 1), 0.8);
+    EXPECT_EQ(fleet.bad_calls(), is_sound ? 2 : 3);
+  }
 }
 
 TEST(Strikes, BarEachOfSeveralRobotsThatAreGivenTheTask) {

@@ -31,7 +31,8 @@ constexpr Duration kPodIsAtWorkFor = 1s;
 constexpr Duration kFirstBar = 2min;  // A large model takes about so long to load.
 constexpr int kFirstBarInHangs = 10;  // If the call ends after all, and that is less.
 constexpr Duration kHangsGoOnFor = 1min;
-constexpr int kMostBars = 4;  // Each lasts four times as long as the last.
+constexpr Duration kLeastOutage = 1s;  // The pool's count of GPUs may be that old.
+constexpr int kMostBars = 4;           // Each lasts four times as long as the last.
 
 // The server's last offer listed the job, or left too soon to do so.
 bool may_run(Instant now, const ServerLink& server, const Job& job) {
@@ -70,7 +71,17 @@ void Strikes::review(Instant now, Pool& pool) {
   suspect_since_ = strikes_ > 0 ? std::min(runs_long, struck_) : runs_long;
   if (!is_suspect()) held_since_ = kNever;
   is_only_robot_ = pool.robots_at_work < 2;
+  // Each bar waits out a larger multiple of the outage, or a stream of bad tasks would keep a GPU
+  // down all the time.
+  if (is_barred_ && runs_long == kNever && now > struck_ + kLeastOutage &&
+      pool.gpus_at_work() >= gpus_before_)
+    doubt_ends_ = std::min(doubt_ends_, struck_ + bar_of(bars_, now - struck_));
+  if (is_in_doubt_) barred_until_ = std::min(barred_until_, doubt_ends_);
   is_barred_ = now < barred_until_;
+  if (is_barred_ || std::ranges::any_of(calls_, &Call::of_suspect)) return;
+  gpus_before_ = pool.gpus_at_work();
+  doubt_ends_ = kNever;
+  is_in_doubt_ &= strikes_ > 0;
 }
 
 void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bool has_hung) {
@@ -85,12 +96,15 @@ void Strikes::strike(Instant now, ServerLink& server, Call& call, Pool& pool, bo
   strikes_ = std::min(strikes_ + 1, kMostStrikes);
   if (may_bar && strikes_ >= bars_at && call.is_test && was_alone && now >= barred_until_ &&
       !outages.are_common(now, pool.slots({}))) {
-    bars_ = std::min(bars_ + 1, kMostBars);
+    // Models that are killed one after another strike some sound task twice in a row, too.
+    is_in_doubt_ = !has_hung && !call.is_new_task && !is_in_doubt_;
+    if (!is_in_doubt_) bars_ = std::min(bars_ + 1, kMostBars);
     barred_until_ = now + bar_of(bars_);
+    doubt_ends_ = kNever;
     is_barred_ = true;
   }
   struck_ = suspect_since_ = now;
-  strikes_end_ = now + kStrikesLast;
+  strikes_end_ = std::max(now, barred_until_) + kStrikesLast;
   struck_by_ = std::max(struck_by_, call.sent);
   held_since_ = kNever;
 }
@@ -168,11 +182,14 @@ void Strikes::on_answer(Instant now, ServerLink& server, const Job& job, const w
 
 void Strikes::on_new_task() {
   cleared_ = Instant::min();
+  is_in_doubt_ = is_barred_;
   if (bars_ == 1) barred_until_ = std::min(barred_until_, struck_);
 }
 
 void Strikes::describe(Instant now, wire::Ticket& ticket) const {
-  ticket.set_strikes(bars_ > 0 || now + kStrikesTravel < strikes_end_ ? strikes_ : 0);
+  // Any other bar has two strikes or more.
+  const int strikes = is_in_doubt_ ? 1 : strikes_;
+  ticket.set_strikes(bars_ > 0 || now + kStrikesTravel < strikes_end_ ? strikes : 0);
   ticket.set_bars(bars_);
   ticket.set_barred_ms((std::max(now, barred_until_) - now) / 1ms);
 }
@@ -184,7 +201,9 @@ void Strikes::take_over(Instant now, const wire::Ticket& ticket) {
   barred_until_ =
       std::max(barred_until_, now + std::min<Duration>(ticket.barred_ms() * 1ms, bar_of(bars_)));
   struck_ = struck_by_ = now;
-  strikes_end_ = std::max(strikes_end_, now + kStrikesTravel);
+  strikes_end_ = std::max(strikes_end_, std::max(now, barred_until_) + kStrikesTravel);
+  is_barred_ = now < barred_until_;
+  is_in_doubt_ = is_barred_ && strikes_ == 1;
 }
 
 }  // namespace leash::relay

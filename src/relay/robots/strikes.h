@@ -4,6 +4,9 @@
 // is a suspect, and gets one call at a time. That call is a test if it runs alone, on a GPU that
 // has answered another robot since: no fault of the whole pool, and no neighbour, explains a strike
 // there. A good answer clears the robot, and a failed test bars it.
+//
+// A bar is in doubt if the model had answered that task, or the robot has another task by now. Such
+// a bar ends with one more test, once the pool has its GPUs back.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +27,7 @@ class Strikes {
   // Looks at the robot's calls that have yet to end. All that follows is as of the last review.
   void review(Instant now, Pool& pool);
   [[nodiscard]] bool is_barred() const { return is_barred_; }
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   [[nodiscard]] bool is_suspect() const { return suspect_since_ != kNever; }
   // A suspect gets no call before then.
   [[nodiscard]] Instant tests_from() const { return tests_from_; }
@@ -34,7 +38,7 @@ class Strikes {
   void on_call(Instant now, ServerLink& server, Job& job, wire::Request& request, bool is_new_task);
   void on_answer(Instant now, ServerLink& server, const Job& job, const wire::Answer& answer,
                  Pool& pool);
-  // It lifts the robot's first bar only, or a stream of bad tasks would each take a GPU.
+  // It lifts the robot's first bar at once, and puts any other in doubt.
   void on_new_task();
 
   // The robot carries these to its next relay.
@@ -72,7 +76,10 @@ class Strikes {
   Instant cleared_ = Instant::min();
   int bars_ = 0;
   Instant barred_until_ = Instant::min();
+  int gpus_before_ = 0;          // Those that the pool had at work as the last test left.
+  Instant doubt_ends_ = kNever;  // It is known once the pool has so many again.
   bool is_barred_ = false;
+  bool is_in_doubt_ = false;
   bool is_only_robot_ = false;
 };
 
