@@ -97,6 +97,20 @@ TEST(Pods, ABadGpuCostsOnlyItsShare) {
   }
 }
 
+// It is out for 4 s with its proof, and the other GPUs are a seventh too few meanwhile.
+TEST(Pods, AGpusRestartMakesRobotsSkipFramesAndNotTakeTurns) {
+  const std::string restart = fault("drain", "pool:2", "for_s = 1");
+  const Simulated run = Region{.robots = 9, .gpus = 5, .pod = 5, .more = restart}.run();
+  EXPECT_LT(run.report.stops_per_100m, 1);
+  EXPECT_GT(run.report.metres, 0.93 * 54 * 8);
+}
+
+TEST(Pods, AGpusDeathDoesNotCollapseAPoolThatIsShortAlready) {
+  const Simulated run =
+      Region{.robots = 18, .gpus = 5, .pod = 5, .more = fault("kill", "pool:2")}.run();
+  EXPECT_GT(run.report.metres / 8 / 4, 10);
+}
+
 TEST(Pods, AGpuWhosePlansBreakTheLimitsIsSetAsideUntilItMends) {
   const std::string wrong = "[[faults]]\nkind = 'wrong_plans'\ntarget = 'pool:4'\nat_s = 0\n";
   const Simulated run = Region{.gpus = 5, .pod = 5, .more = wrong}.run();

@@ -276,6 +276,23 @@ TEST_F(PodTest, ARelayThatSendsBeyondItsCreditAndCallsEveryRowUrgentCostsAnother
   EXPECT_GT(pod_.view().overdrawn, 5000);
 }
 
+TEST_F(PodTest, ThatIsFullSendsFramesBackAtOnceButSeldomTwoOfOneRobot) {
+  north_.each_s = south_.each_s = 110;
+  run_for(1s);
+  run_for(2s);
+  std::map<std::string, bool> was_refused;
+  int at_once = 0;
+  int twice = 0;
+  for (const wire::Answer& answer : north_.answers) {
+    const bool is_refused = answer.outcome() == wire::Answer::REFUSED;
+    at_once += is_refused && answer.offer().last_request() == answer.request() ? 1 : 0;
+    twice += std::exchange(was_refused[answer.robot()], is_refused) && is_refused ? 1 : 0;
+  }
+  EXPECT_GT(at_once, 10);
+  EXPECT_GT(at_once, 0.4 * north_.count(wire::Answer::REFUSED));
+  EXPECT_EQ(twice, 0);
+}
+
 TEST_F(PodTest, OneSitesBadFramesSpoilFewBatchesAndNoWordOfThemLeavesItsSite) {
   south_.spoilt_robots = 3;
   run_for(5s);

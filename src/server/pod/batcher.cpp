@@ -20,9 +20,10 @@ Seat seat_for(Instant now, Instant due, Instant useless, int planned, bool alone
   const Duration usual_wait = call * (planned - 1) / planned / std::max(1, slots);
   // Even a row that may well be too late takes an idle GPU, or a slow model would get no work.
   const Duration patience = std::max<Duration>((useless - now - call) * kPatience / 100, 1ms);
-  const Instant gives_up =
-      std::max(due - call * kNearlyAllCalls / 100, now + usual_wait + patience);
-  return {now, due, std::min(gives_up, useless), planned, alone};
+  const auto start_by = [&](Duration wait) {
+    return std::min(useless, std::max(due - call * kNearlyAllCalls / 100, now + usual_wait + wait));
+  };
+  return {now, due, start_by(patience), start_by(2 * patience), planned, alone};
 }
 
 int rows_in_step(CallTimes own, CallTimes usual, int planned) {

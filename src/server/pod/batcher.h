@@ -18,10 +18,11 @@ using CallTimes = std::span<const Duration>;
 // A row, as the batcher sees it.
 struct Seat {
   Instant came;
-  Instant due;         // If its call ends later, its robot has a gap between leases.
-  Instant gives_up;    // If it has not started by then, a newer frame would do better.
-  int planned = 1;     // Its relay chose the frame for a batch of so many.
-  bool alone = false;  // It might spoil a batch.
+  Instant due;            // If its call ends later, its robot has a gap between leases.
+  Instant gives_up;       // If it has not started by then, a newer frame would do better.
+  Instant lingers_until;  // Or then, where rows that would wait long are sent back as they come.
+  int planned = 1;        // Its relay chose the frame for a batch of so many.
+  bool alone = false;     // It might spoil a batch.
 };
 
 // For a row that its relay wants answered by `due`, and that is of no use after `useless`, in a

@@ -32,6 +32,18 @@ class Governor {
     fill_ = std::clamp(fill_ + (aim - fill_) / kPeriodsInFill, kLeastFill, kMostFill);
   }
 
+  // The slots to lend, of so many that work and so many that are `away` but may soon return. Turns
+  // are for a shortage that lasts: through a brief one all robots drive on, and skip some frames.
+  double lend(double slots, int away, double asked) {
+    const double soon = slots + std::min<double>(away, kMostAway * slots);
+    could_carry_all_ = asked <= kMostFill * soon;
+    if (away == 0 || !could_carry_all_) return fill_ * slots;
+    fill_ = kMostFill;
+    return fill_ * soon;
+  }
+
+  // If its robots skipped a frame now and then. Otherwise that would only slow them all.
+  [[nodiscard]] bool could_carry_all() const { return could_carry_all_; }
   [[nodiscard]] double fill() const { return fill_; }
   // The share of its slots' time that rows take, and more while they wait.
   [[nodiscard]] double load() const { return load_.get(); }
@@ -44,10 +56,12 @@ class Governor {
   static constexpr double kMostError = 0.3;
   static constexpr double kLeastFill = 0.7;
   static constexpr double kMostFill = 1.2;
+  static constexpr double kMostAway = 0.4;
   static constexpr int kPeriodsInMean = 2;
   static constexpr int kPeriodsInFill = 110;
 
   double fill_ = 1;
+  bool could_carry_all_ = false;
   FadingMean<> load_;
   FadingMean<Duration> wait_;
   int rows_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr int kFailuresInARow = 2;
 constexpr int kSlowPercent = 150;  // Of the pod's usual call, for a single row.
 constexpr Duration kBetweenCopies = 100ms;
+constexpr Duration kBriefRestart = 6s;  // With the proof of its batches.
 
 Instant last_wanted(std::span<const PodRow> rows) {
   return std::ranges::max(rows | std::views::transform(&PodRow::wanted_until));
@@ -110,6 +111,18 @@ int Gpu::free_slots(Instant now) const {
   return std::max(0, model_.capacity().slots - static_cast<int>(runs_.size()));
 }
 
+// A call that is overdue is taken to run on for as long again.
+void Gpu::foresee_free_slots(Instant now, std::vector<Instant>& times) const {
+  int idle = model_.capacity().slots;
+  for (const Run& run : runs_ | std::views::values | std::views::reverse | std::views::take(idle)) {
+    const int rows = run.rows.empty() ? kMaxBatch : static_cast<int>(run.rows.size());
+    const Instant ends = run.started + model_.period_of(time_of(model_.call_times(), rows));
+    times.push_back(now + std::chrono::abs(ends - now));
+    --idle;
+  }
+  times.insert(times.end(), static_cast<std::size_t>(idle), now);
+}
+
 bool Gpu::may_take(const PodRow& row) const {
   const auto is_suspects = [](const Run& run) {
     return !run.rows.empty() && run.rows.front().vouched_since;
@@ -143,6 +156,7 @@ void Gpu::on_model_ready(Instant now, const std::string& /*named*/) {
 }
 
 void Gpu::on_model_lost(Instant now) {
+  if (ready_) awaited_until_ = now + kBriefRestart;
   ready_ = is_phased_ = false;
   owner_.on_changed(now);
 }

@@ -67,6 +67,10 @@ class Gpu final : private ModelListener {
   // Beside a pod whose usual call takes so long. Zero: unknown.
   [[nodiscard]] GpuView::State state(Instant now, Duration usual_call) const;
   [[nodiscard]] int free_slots(Instant now) const;
+  // Adds the time at which each of its slots is likely to take its next call.
+  void foresee_free_slots(Instant now, std::vector<Instant>& times) const;
+  // It has only just lost its model, which may well be restarting.
+  [[nodiscard]] bool may_return(Instant now) const { return !ready_ && now < awaited_until_; }
   // If it fails with a suspect's frame, no other frame and no earlier fault must explain that.
   [[nodiscard]] bool may_take(const PodRow& row) const;
   // The share of its latest plans that relays have found wrong.
@@ -96,6 +100,7 @@ class Gpu final : private ModelListener {
   double phase_;
   bool is_phased_ = false;
   bool ready_ = false;
+  Instant awaited_until_ = Instant::min();
   int failures_ = 0;                   // Of calls, in a row.
   Instant answered_ = Instant::min();  // When the latest call began that ended well.
   boost::circular_buffer<std::pair<LinkId, std::uint64_t>> planned_{4 * kMaxBatch};  // Requests.

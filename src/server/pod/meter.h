@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
+#include "base/fading_mean.h"
 #include "base/time.h"
 
 namespace leash::server {
@@ -17,7 +19,13 @@ class Meter {
     const double rate = kLeeway * credit + kSavedOfSite * site_credit + kFreeCallsEachS * call_s;
     balance_s_ = std::min(balance_s_ + rate * to_seconds(elapsed),
                           kTakeoverS * site_credit + kFreeCalls * call_s);
+    refused_.add(to_seconds(std::exchange(just_refused_, {})) / to_seconds(elapsed),
+                 kPeriodsInMean);
   }
+  // A row of that price has been refused for want of credit.
+  void on_refused(Duration price) { just_refused_ += price; }
+  // The slots that such rows would take.
+  [[nodiscard]] double refused() const { return refused_.get(); }
   void charge(Duration time) { balance_s_ = std::max(-kMostDebtS, balance_s_ - to_seconds(time)); }
   [[nodiscard]] bool overdrawn() const { return balance_s_ < 0; }
 
@@ -28,7 +36,10 @@ class Meter {
   static constexpr double kFreeCallsEachS = 0.5;
   static constexpr double kFreeCalls = 4;
   static constexpr double kMostDebtS = 2;
+  static constexpr int kPeriodsInMean = 2;
 
+  Duration just_refused_{};
+  FadingMean<> refused_;
   double balance_s_ = 0;  // Of one slot's time.
 };
 

@@ -87,6 +87,7 @@ class Pod final : public Logic, private Gpu::Owner {
     const Duration elapsed = std::max<Duration>(now - std::exchange(divided_, now), 1ms);
     governor_.review(elapsed, rack_.worth());
     std::vector<Claim> claims;
+    double asked = 0;
     for (const Borrower& relay : borrowers_.all()) {
       const wire::Need& need = relay.need;
       // A site whose line blinks keeps its credit, for as long as its links last.
@@ -100,8 +101,9 @@ class Pod final : public Logic, private Gpu::Owner {
                         .slots = asks ? believable(need.ask().slots()) : 0,
                         .weight = std::max(1e-6, believable(need.ask().weight())),
                         .site_wants = believable(need.site().wanted() - need.site().own())});
+      asked += claims.back().slots;
     }
-    divide(governor_.fill() * rack_.worth(), claims);
+    divide(governor_.lend(rack_.worth(), rack_.slots_that_may_return(), asked), claims);
     for (auto claim = claims.begin(); const Borrower& relay : borrowers_.all()) {
       Tab& tab = tabs_[relay.link()];
       tab.claim = *claim++;
@@ -132,14 +134,27 @@ class Pod final : public Logic, private Gpu::Owner {
                           (!overdrawn || (has_slack() && !tab.claim.capped));
     view_.overdrawn += overdrawn ? 1 : 0;
     if (!overdrawn && !crowded) governor_.on_row(rack_.price_of(planned));
+    if (overdrawn && !has_room) tab.meter.on_refused(rack_.price_of(planned));
     std::optional<Row> row = admit(now, from, request, has_room);
     if (!row) return;
-    if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
     if (!overdrawn && !alone) rack_.on_planned(planned);
 
     const Instant useless = std::min(row->useless, row->wanted_until);
-    const Seat seat = seat_for(now, useless - Duration(request.sooner_us()), useless, planned,
-                               alone, rack_.usual(), rack_.slots());
+    // A robot that skips one frame hardly slows, and one that skips three comes to rest. Batches
+    // are smaller than this while trials take half of the time, and then most frames find no GPU.
+    const bool spreads_skips = governor_.could_carry_all() && planned >= kLeastBatch;
+    const bool goes_first = tab.sent_back.erase(request.robot()) > 0 && spreads_skips;
+    Seat seat = seat_for(now, goes_first ? now : useless - Duration(request.sooner_us()), useless,
+                         planned, alone, rack_.usual(), rack_.slots());
+    if (spreads_skips) {
+      // Only if it goes back at once does the robot hear in time to send its very next frame.
+      if (!goes_first && rack_.foresee_start(now, queue_.rows_due_by(seat.due)) > seat.gives_up) {
+        tab.on_sent_back(request.robot());
+        return hand_back(now, from, row->answer, wire::Answer::REFUSED);
+      }
+      seat.gives_up = seat.lingers_until;
+    }
+    if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
     tab.held[request.id()] = kNever;
     const PodRow& queued =
         queue_.add({std::move(*row), from.link(), seat, doubted, vouched_since(now, request)});
@@ -185,7 +200,9 @@ class Pod final : public Logic, private Gpu::Owner {
 
   void hand_back_if(Instant now, wire::Answer::Outcome outcome, const auto& goes_back) {
     for (PodRow& row : queue_.take_if(goes_back)) {
-      tabs_[row.asker].held.erase(row.answer.request());
+      Tab& tab = tabs_[row.asker];
+      tab.held.erase(row.answer.request());
+      if (outcome == wire::Answer::REFUSED) tab.on_sent_back(row.answer.robot());
       if (Borrower* to = borrowers_.find(row.asker)) hand_back(now, *to, row.answer, outcome);
     }
   }
@@ -290,7 +307,9 @@ class Pod final : public Logic, private Gpu::Owner {
     // A relay that has never asked for credit may be too old to know of it.
     if (!to.need.has_ask()) offer.set_serving(false);
     offer.mutable_credit()->set_slots(offer.serving() ? static_cast<float>(tab.claim.credit) : 0);
-    offer.mutable_credit()->set_load(static_cast<float>(governor_.load()));
+    // A pod that refuses a relay's rows must not seem the emptier to it, and draw yet more.
+    const double load = governor_.load() + tab.meter.refused() / std::max(1, rack_.slots());
+    offer.mutable_credit()->set_load(static_cast<float>(load));
   }
 
   void describe(View& view) const override {

@@ -19,6 +19,11 @@ class Queue {
     return *rows_.insert(place, std::move(row));
   }
 
+  [[nodiscard]] int rows_due_by(Instant due) const {
+    return static_cast<int>(
+        std::ranges::count_if(rows_, [&](const PodRow& row) { return row.seat.due <= due; }));
+  }
+
   std::list<PodRow> take_if(const auto& goes) {
     std::list<PodRow> taken;
     for (auto next = rows_.begin(); next != rows_.end();) {

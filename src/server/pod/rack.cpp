@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <tuple>
 
 #include "base/random.h"
@@ -29,10 +30,11 @@ void Rack::survey(Instant now) {
   // With no better GPU, the relays must see how these fail.
   const bool any_well = std::ranges::count(gpus_, State::kServing, &Gpu::standing) > 0;
   best_ = any_well ? State::kServing : State::kFailing;
-  worth_ = slots_ = hung_slots_ = 0;
+  worth_ = slots_ = hung_slots_ = may_return_ = 0;
   for (const Gpu& gpu : gpus_) {
     const int slots = gpu.model().capacity().slots;
     if (gpu.standing == State::kHung) hung_slots_ += slots;
+    if (gpu.may_return(now)) may_return_ += slots;
     if (!takes_rows(gpu)) continue;
     slots_ += slots;
     worth_ += slots * worth_of(gpu.model());
@@ -104,6 +106,17 @@ int Rack::free_slots(Instant now) const {
   int free = 0;
   for (const Gpu& gpu : gpus_) free += takes_rows(gpu) ? gpu.free_slots(now) : 0;
   return free;
+}
+
+Instant Rack::foresee_start(Instant now, int ahead) const {
+  std::vector<Instant> frees;
+  for (const Gpu& gpu : gpus_) {
+    if (takes_rows(gpu)) gpu.foresee_free_slots(now, frees);
+  }
+  if (frees.empty()) return kNever;
+  const auto [rounds, nth] = std::div(ahead / usual_rows(), static_cast<int>(frees.size()));
+  std::ranges::nth_element(frees, frees.begin() + nth);
+  return frees[static_cast<std::size_t>(nth)] + rounds * usual_call();
 }
 
 int Rack::usual_rows() const {

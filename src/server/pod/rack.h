@@ -32,7 +32,10 @@ class Rack {
   [[nodiscard]] int slots() const { return slots_; }  // Of the GPUs that take rows.
   [[nodiscard]] int hung_slots() const { return hung_slots_; }
   [[nodiscard]] double worth() const { return worth_; }  // Of slots(), in usual ones.
+  [[nodiscard]] int slots_that_may_return() const { return may_return_; }
   [[nodiscard]] int free_slots(Instant now) const;
+  // When a row is likely to start that has so many `ahead` of it.
+  [[nodiscard]] Instant foresee_start(Instant now, int ahead) const;
 
   [[nodiscard]] CallTimes usual() const { return usual_; }
   [[nodiscard]] int usual_rows() const;
@@ -56,6 +59,7 @@ class Rack {
   std::string version_;
   int slots_ = 0;
   int hung_slots_ = 0;
+  int may_return_ = 0;
   double worth_ = 0;
   std::vector<Duration> usual_{0s};
   int timed_ = 0;

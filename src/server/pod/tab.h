@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <string>
+#include <unordered_set>
 
 #include "server/pod/credit.h"
 #include "server/pod/gpu.h"
@@ -14,7 +16,14 @@ struct Tab {
   Claim claim;
   Meter meter;
   Suspects suspects;
-  std::map<std::uint64_t, Instant> held;  // When each request's call began. kNever: it waits.
+  std::map<std::uint64_t, Instant> held;      // When each request's call began. kNever: it waits.
+  std::unordered_set<std::string> sent_back;  // Robots whose last frame found no GPU.
+
+  void on_sent_back(const std::string& robot) {
+    constexpr std::size_t kMostRobots = 8192;
+    if (sent_back.size() > kMostRobots) sent_back.clear();
+    sent_back.insert(robot);
+  }
 
   // A relay pays for all the time of a batch that its frame spoilt, or of a call that it held up.
   void on_outcome(Instant now, const Gpu::Run& run, const PodRow& row, const RowOutput& output,
