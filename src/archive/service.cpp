@@ -18,6 +18,7 @@
 #include "io/disk/posix_disk.h"
 #include "keys/key_files.h"
 #include "log/images/clips.h"
+#include "log/read/folders.h"
 
 namespace leash::archive {
 namespace {
@@ -47,6 +48,7 @@ struct Connection {
   std::filesystem::path folder;
   Mirror::Visit visit;
   bool proven = false;
+  std::string site;  // Empty if its keyring names none.
   bool closed = false;
   std::unique_ptr<io::Disk> disk;
   std::optional<Intake> intake;
@@ -176,6 +178,7 @@ class Service::Sessions {
     session->folder = (config_.folder / session->visit.folder).parent_path();
     if (Connection* earlier = std::exchange(proven_[session->folder], &*session)) earlier->close();
     session->proven = true;
+    session->site = customer.empty() ? keyring_for(session->claim).site.name : customer;
     listen_to(session);
   }
 
@@ -256,6 +259,7 @@ class Service::Sessions {
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
     if (only_asks(request) && is_new) return Reply::WANTED;
     session.disk = TRY(io::make_disk(folder));
+    log::note_site(*session.disk, session.site);
     const auto tell = [this, name, within = session.visit.folder](const std::string& what) {
       if (mirror_) mirror_->sweep_soon(within);  // It may have kept a file that nobody offers.
       loop_.post([this, sentence = name + ": " + what] { warn(sentence); });

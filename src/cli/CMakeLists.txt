@@ -7,7 +7,8 @@ if(NOT LEASH_CLUSTER)
   return()
 endif()
 
-set(node_commands desk.cpp keys.cpp log.cpp log_fetch.cpp log_folders.cpp nodes.cpp order.cpp replay.cpp watch.cpp)
+set(node_commands desk.cpp keys.cpp log.cpp log_fetch.cpp log_folders.cpp nodes.cpp order.cpp
+  replay.cpp shared_output.cpp watch.cpp)
 file(GLOB key_commands CONFIGURE_DEPENDS keys/*.cpp)
 add_library(leash_node_commands STATIC ${node_commands} ${key_commands})
 target_link_libraries(leash_node_commands PUBLIC

@@ -4,8 +4,10 @@
 #include <iostream>
 #include <thread>
 
+#include "base/parallel.h"
 #include "cli/command.h"
 #include "cli/log_folders.h"
+#include "cli/shared_output.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "log/images/images.h"
@@ -32,6 +34,7 @@ struct LogFlags {
   fs::path csv;
   fs::path mcap;
   fs::path stops;
+  fs::path tasks;
   fs::path track;
   fs::path rosbag;
   fs::path frames;
@@ -79,23 +82,28 @@ Result<Exit> verify(const LogFlags& arguments) {
     std::cout << path.string() << " is no log, and was passed over\n";
   for (const fs::path& folder : found.empty)
     std::cout << folder.string() << " has no records yet, and was passed over\n";
-  bool any_read = false;
-  for (const log::OpenLog& one : found.logs) {
+  const log::Window window = TRY(read_window(found.logs, arguments.from, arguments.to));
+  if (!window.is_all() && !found.empty.empty()) outcome.add(Exit::kNotKnown);
+  std::atomic<bool> any_read = false;
+  std::vector<Result<log::Findings>> all(found.logs.size());
+  write_in_parallel(all.size(), std::cout, [&](std::size_t i, std::ostream& out) {
+    const log::OpenLog& one = found.logs[i];
     const auto segments = log::list_segments(*one.disk);
-    const Result<log::Findings> findings = log::verify(*one.disk, std::cout);
-    if (!findings) {
-      outcome.add(findings.error());
-    } else if (findings->empty() && segments && segments->empty()) {
-      std::cout << name_of(one) << " has no records yet, only clips\n";
+    const Result<log::Findings>& findings = all[i] = log::verify(*one.disk, out, window);
+    if (!findings) return;
+    if (findings->empty() && segments && segments->empty()) {
+      out << name_of(one) << " has no records yet, only clips\n";
     } else {
       any_read = true;
-      outcome.add(*findings);
-      std::cout << name_of(one)
-                << (findings->empty()          ? " is intact\n"
-                    : findings->damage.empty() ? " may lack records: that is NOT KNOWN\n"
-                                               : " is DAMAGED or lacks records\n");
+      out << name_of(one)
+          << (findings->empty()          ? " is intact" + describe(window)
+              : findings->damage.empty() ? " may lack records: that is NOT KNOWN"
+                                         : " is DAMAGED or lacks records")
+          << '\n';
     }
-  }
+  });
+  for (const auto& findings : all)
+    findings ? outcome.add(*findings) : outcome.add(findings.error());
   TRY(flush(std::cout, "the output"));
   if (!any_read) return fail("no record was verified");
   return outcome.exit();
@@ -170,25 +178,35 @@ Result<> check_is_new(const fs::path& folder) {
 // Writes files from several logs. One that cannot be read costs the others nothing.
 class Export {
  public:
-  using Add =
-      std::function<Result<log::Findings>(io::Disk&, log::Window, std::ostream&, bool first)>;
+  using Add = std::function<Result<log::Findings>(io::Disk&, log::Window, std::ostream&)>;
 
   explicit Export(const Selection& selection)
       : robots_(selection.robots), window_(selection.window), findings_(robots_.size()) {}
 
-  Result<> write(const fs::path& path, const Add& add, const std::function<void()>& finish = {}) {
+  // Without `finish`, the file is made of `header` and lines, which all cores write.
+  Result<> write(const fs::path& path, std::string_view header, const Add& add,
+                 const std::function<void()>& finish = {}) {
     if (path.empty()) return {};
     std::ofstream file = TRY(create_output(path));
-    for (std::size_t i = 0; i < robots_.size(); ++i) {
-      const Result<log::Findings> more = add(*robots_[i].disk, window_, file, i == 0);
+    const auto add_robot = [&](std::size_t i, std::ostream& out) {
+      const Result<log::Findings> more = add(*robots_[i].disk, window_, out);
       if (!more) findings_[i] = more;
       if (findings_[i]) findings_[i]->add(*more);
+    };
+    if (finish) {
+      for (std::size_t i = 0; i < robots_.size(); ++i) add_robot(i, file);
+      finish();
+    } else {
+      write_in_parallel(robots_.size(), file << header, add_robot);
     }
-    if (finish) finish();
     return flush(file, path);
   }
 
   Result<> tell_findings(Outcome& outcome) const {
+    std::vector<std::ostringstream> lacks(robots_.size());
+    TRY(in_parallel(lacks.size(), [&](std::size_t i) {
+      return findings_[i] ? tell_what_lacks(*robots_[i].disk, window_, lacks[i]) : Result<>();
+    }));
     for (std::size_t i = 0; i < robots_.size(); ++i) {
       if (!findings_[i]) {
         outcome.add(Error{name_of(robots_[i]) + ": " + findings_[i].error().message});
@@ -197,7 +215,7 @@ class Export {
       std::ostringstream words;
       for (const std::string& what : findings_[i]->damage) words << what << '\n';
       for (const std::string& what : findings_[i]->unknown) words << what << '\n';
-      TRY(tell_what_lacks(*robots_[i].disk, window_, words));
+      words << lacks[i].str();
       const bool of_several = robots_.size() > 1 || robots_[i].folders.size() > 1;
       if (of_several && !words.str().empty()) std::cerr << name_of(robots_[i]) << ":\n";
       std::cerr << words.str();
@@ -214,9 +232,11 @@ class Export {
 
 Result<Exit> export_logs(const LogFlags& arguments) {
   if (arguments.csv.empty() && arguments.mcap.empty() && arguments.stops.empty() &&
-      arguments.track.empty() && arguments.rosbag.empty() && arguments.frames.empty()) {
+      arguments.tasks.empty() && arguments.track.empty() && arguments.rosbag.empty() &&
+      arguments.frames.empty()) {
     return fail(
-        "give --csv FILE or --mcap FILE, or one of --rosbag, --track, --stops and --frames");
+        "give --csv FILE or --mcap FILE, or one of --rosbag, --tasks, --track, --stops and "
+        "--frames");
   }
   Outcome outcome;
   const Selection selection =
@@ -232,23 +252,21 @@ Result<Exit> export_logs(const LogFlags& arguments) {
     const log::Save beside = [&](const std::string& name, const std::string& bytes) {
       return save(arguments.frames / name, bytes);
     };
-    const auto add = [&](io::Disk& disk, log::Window window, std::ostream& out, bool) {
+    const auto add = [&](io::Disk& disk, log::Window window, std::ostream& out) {
       return log::export_frames(disk, window, out, beside);
     };
-    TRY(all.write(arguments.frames / "frames.jsonl", add));
+    TRY(all.write(arguments.frames / "frames.jsonl", "", add));
   }
   std::optional<log::Rosbag> bag;
-  const auto add_to_bag = [&](io::Disk& disk, log::Window window, std::ostream& out, bool first) {
-    return (first ? bag.emplace(out) : *bag).add_robot(disk, window);
+  const auto add_to_bag = [&](io::Disk& disk, log::Window window, std::ostream& out) {
+    return (bag ? *bag : bag.emplace(out)).add_robot(disk, window);
   };
-  const auto write_mcap = [](io::Disk& disk, log::Window window, std::ostream& out, bool) {
-    return log::export_mcap(disk, window, out);
-  };
-  TRY(all.write(arguments.csv, log::export_csv));
-  TRY(all.write(arguments.stops, log::export_stops));
-  TRY(all.write(arguments.track, log::export_track));
-  TRY(all.write(arguments.mcap, write_mcap));
-  TRY(all.write(arguments.rosbag, add_to_bag, [&] { bag->finish(); }));
+  TRY(all.write(arguments.csv, log::kCsvHeader, log::export_csv));
+  TRY(all.write(arguments.tasks, log::kTasksHeader, log::export_tasks));
+  TRY(all.write(arguments.stops, log::kStopsHeader, log::export_stops));
+  TRY(all.write(arguments.track, log::kTrackHeader, log::export_track));
+  TRY(all.write(arguments.mcap, "", log::export_mcap, [] {}));
+  TRY(all.write(arguments.rosbag, "", add_to_bag, [&] { bag->finish(); }));
   return all.tell_findings(outcome).map([&] { return outcome.exit(); });
 }
 
@@ -334,8 +352,8 @@ void add_log(CLI::App& app) {
     command.add_option("FOLDER", arguments->folders, "The folders of one or more logs")->required();
     return command;
   };
-  add_for_several("verify", "Check that nothing is damaged or missing. Exits with 1 if it is", "",
-                  verify);
+  add_window(add_for_several(
+      "verify", "Check that nothing is damaged or missing. Exits with 1 if it is", "", verify));
   add_window(add_for_several("clips", "List the clips, with the incidents that they are of", "",
                              list_clips));
 
@@ -344,6 +362,8 @@ void add_log(CLI::App& app) {
                       " --from 14:00 --to 14:10 --rosbag stop.mcap", export_logs);
   add_window(export_command);
   export_command.add_option("--csv", arguments->csv, "A CSV file to write, of each tick's command");
+  export_command.add_option("--tasks", arguments->tasks,
+                            "A CSV file to write, of each task's times, outcome and drivers");
   export_command.add_option("--mcap", arguments->mcap,
                             "An MCAP file to write, of one robot's messages in JSON");
   export_command.add_option("--rosbag", arguments->rosbag,

@@ -5,6 +5,7 @@
 #include <iostream>
 #include <set>
 
+#include "base/parallel.h"
 #include "base/try.h"
 #include "log/images/clips.h"
 #include "log/inspect/wall_time.h"
@@ -50,20 +51,24 @@ Result<WallTime> last_day_of(io::Disk& disk, std::span<const log::BootIndex> boo
 Result<log::Window> read_window(std::span<const log::OpenLog> logs, const std::string& from,
                                 const std::string& to) {
   if (from.empty() && to.empty()) return log::Window();
-  std::set<WallTime> last_days;
-  for (const log::OpenLog& one : logs) {
-    // Whoever then reads that log reports its failure.
-    const Result<WallTime> day = log::index_boots(*one.disk).and_then(
-        [&](const auto& boots) { return last_day_of(*one.disk, boots); });
-    if (day && *day != WallTime()) last_days.insert(*day);
-  }
-  if (last_days.empty()) last_days.emplace();
   const auto window_on = [&](WallTime day) -> Result<log::Window> {
     log::Window window;
     if (!from.empty()) window.from = TRY(log::parse_time(from, day));
     if (!to.empty()) window.to = TRY(log::parse_time(to, day));
     return window;
   };
+  const bool has_dates =
+      window_on({}).value_or(log::Window()) == window_on(WallTime(48h)).value_or(log::Window());
+  std::vector<WallTime> days(has_dates ? 0 : logs.size());
+  const auto find_day = [&](std::size_t i) -> Result<> {
+    const std::vector<log::BootIndex> boots = TRY(log::index_boots(*logs[i].disk));
+    days[i] = TRY(last_day_of(*logs[i].disk, boots));
+    return {};
+  };
+  std::ignore = in_parallel(days.size(), find_day, 1);  // Whoever reads a log reports its failure.
+  std::set<WallTime> last_days(days.begin(), days.end());
+  last_days.erase(WallTime());
+  if (last_days.empty()) last_days.emplace();
   const log::Window window = TRY(window_on(*last_days.rbegin()));
   if (window.from > window.to) {
     return fail("--from {} is after --to {}", log::local_text(window.from),

@@ -18,7 +18,7 @@ bool is_sane(const Record& record) {
   return is_tick(record.tick()) && is_tick(record.schedule().first_tick()) &&
          is_tick(record.missed().ticks()) && is_time(record.boot().tick_origin_us()) &&
          is_time(record.schedule().captured_us()) && is_time(record.anchor().unix_us()) &&
-         is_tick(record.unlisted_since());
+         is_tick(record.unlisted_since()) && is_tick(record.instruction().task_began());
 }
 
 bool parse(const Block& block, Batch& batch) {

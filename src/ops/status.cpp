@@ -126,7 +126,8 @@ std::string fixed(const Json& value, int digits) {
   return value.is_null() ? "-" : fmt::format("{:.{}f}", value.get<double>(), digits);
 }
 
-std::string versions_text(const Json& versions) {
+std::string versions_text(const Json& status) {
+  const Json& versions = status["versions"];
   if (versions.empty()) return "";
   std::string text = row(
       "Work under", {"robots", "time", "metres", "tasks", "an hour", "task, s", "halts", "stops"});
@@ -136,7 +137,7 @@ std::string versions_text(const Json& versions) {
                               work["tasks_done"], fixed(work["tasks_per_robot_hour"], 1),
                               fixed(work["mean_task_s"], 1), work["halts"], work["local_stops"]});
   }
-  return text + '\n';
+  return fmt::format("{}  {}\n\n", text, text_of(status["versions_span"]));
 }
 
 std::string shadows_text(const Json& shadows, const Json& servers) {
@@ -179,8 +180,7 @@ std::string pods_text(const Json& pods) {
 
 std::string nodes_text(const Json& status) {
   std::string text = fmt::format("\n{}\n{}\n", relays_text(status), models_text(status["models"]));
-  text +=
-      versions_text(status["versions"]) + shadows_text(status["shadows"], status["shadow_servers"]);
+  text += versions_text(status) + shadows_text(status["shadows"], status["shadow_servers"]);
   text += pods_text(status["pods"]) + pools_text(status["pools"]) +
           row("Build", {"relays", "servers", "robots"});
   for (const Json& build : status["builds"]) {
@@ -235,7 +235,7 @@ std::string region_text(const Json& region) {
                            site["own_slots"], site["borrowed_slots"], site["slots_wanted"],
                            site["reserved_slots"], site["line"]});
   }
-  return text + '\n' + pools_text(region["pools"]) + versions_text(region["versions"]) +
+  return text + '\n' + pools_text(region["pools"]) + versions_text(region) +
          shadows_text(region["shadows"], region["shadow_servers"]) +
          "For one site's relays and robots, give only its address.\n";
 }
@@ -274,7 +274,7 @@ Result<Status> customer_status(const control_room::Accounts& accounts, StatusFor
   Json status = cluster_json(monitor, form);
   for (const char* vendors :
        {"customers", "short_pool", "relays", "unseen_relays", "models", "pods", "versions",
-        "shadows", "shadow_servers", "pools", "builds", "all_servers"}) {
+        "versions_span", "shadows", "shadow_servers", "pools", "builds", "all_servers"}) {
     status.erase(vendors);
   }
   return status_of(monitor, status, form);

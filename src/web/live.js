@@ -115,7 +115,7 @@ function showStatus(status) {
   showRelays(status.relays);
   showModels(status.models);
   showPods(status.pods);
-  showVersions(status.versions);
+  showVersions(status);
   showShadows(status.shadows, status.shadow_servers);
   showRefusals('refusals', status.refusals);
   showTable('builds', ['Build', 'relays', 'servers', 'robots'], status.builds.map((row) =>

@@ -13,7 +13,7 @@ async function refresh() {
   if (status === undefined) return;
   takeRound(round, status.findings);
   showOrders(status.orders);
-  showVersions(status.versions);
+  showVersions(status);
   showShadows(status.shadows, status.shadow_servers);
   showTable('sites',
     ['Site', 'verdict', 'robots', 'm/s', 'with a plan', 'wait, s', 'own slots', 'borrowed', 'wanted',

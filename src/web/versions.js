@@ -1,7 +1,8 @@
 // Model versions side by side, on a site's page and on a region's.
 'use strict';
 
-function showVersions(versions) {
+function showVersions({ versions, versions_span: span }) {
+  patch(byId('versions-span'), span);
   byId('versions').hidden = versions.length === 0;
   showTable('versions-table', ['Version', 'robots', 'robot-hours', 'metres', 'tasks done',
     'an hour', 'mean task, s', 'halts', 'local stops'], versions.map((work) =>

@@ -141,6 +141,7 @@ const Target kInspection("log-fields", 500, noise, [](std::string_view input) {
   log::show(disk, window, out);
   log::show_clips(disk, "", window, out);
   log::export_csv(disk, window, out);
+  log::export_tasks(disk, window, out);
   log::export_stops(disk, window, out);
   log::export_track(disk, window, out);
   log::export_mcap(disk, window, out);

@@ -18,6 +18,14 @@ constexpr double kMostMbitS = 100'000;
 constexpr double kLightest = 1e-9;  // Within a float, where 0 would ask for the key's whole weight.
 constexpr double kHeaviest = 1e9;   // Over any key's weight, and within a float.
 
+// Of a task that another has followed.
+log::Instruction::Outcome outcome_of(TaskState state) {
+  if (state == TaskState::kDone) return log::Instruction::DONE;
+  if (state == TaskState::kCancelled) return log::Instruction::CANCELLED;
+  if (state == TaskState::kDropped) return log::Instruction::DROPPED;
+  return state == TaskState::kUnknown ? log::Instruction::UNSTATED : log::Instruction::INTERRUPTED;
+}
+
 }  // namespace
 
 Control::Control(Board& board, wire::Network& network, RobotOptions options, BootId boot,
@@ -237,10 +245,9 @@ void Control::tell_pilot(Instant now) {
   const Task parked;
   const Task& task = head.task ? *head.task : parked;
   if (const auto told = std::exchange(told_head_, {task.id, head.cuts}); told != told_head_) {
-    if (tasks_.status(told.first).state == TaskState::kDone) {
-      pilot.note_task_done();
-      plight_.on_task_done();
-    }
+    const TaskState state = tasks_.status(told.first).state;
+    pilot.note_outcome(told.first == task.id ? log::Instruction::GOES_ON : outcome_of(state));
+    if (state == TaskState::kDone) plight_.on_task_done();
     pilot.name_next_instruction(task.name);
     if (told.second == head.cuts) {
       pilot.chain_instruction(now, task.instruction, task.goal_image);

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/csv.h"
+#include "base/parallel.h"
 #include "base/try.h"
 #include "io/disk/descriptor.h"
 #include "lab/audit/audit.h"

@@ -1,8 +1,6 @@
 #include "lab/audit/run.h"
 
-#include <atomic>
 #include <span>
-#include <thread>
 
 #include "base/try.h"
 #include "config/document.h"
@@ -16,7 +14,6 @@ namespace fs = std::filesystem;
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
 constexpr Duration kLeastHoldUp = 8ms;
 constexpr Duration kLeastStall = 1ms;
-constexpr std::size_t kItemsPerThread = 16;
 
 // In order and apart.
 std::vector<Span> spans_of(const std::vector<records::HoldUp>& hold_ups, Duration least) {
@@ -173,22 +170,6 @@ Duration Run::sum_of_stalls(const std::string& node, Span span, Span counted) co
     if (pause.touches(span)) total += std::min<Duration>(pause.within(counted).length(), 1h);
   }
   return total;
-}
-
-Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& work) {
-  std::vector<Result<>> results(count);
-  std::atomic<std::size_t> next = 0;
-  const auto take_work = [&] {
-    for (std::size_t item = next++; item < count; item = next++) results[item] = work(item);
-  };
-  {
-    std::vector<std::jthread> helpers(
-        std::min<std::size_t>(std::thread::hardware_concurrency(), count / kItemsPerThread));
-    for (std::jthread& helper : helpers) helper = std::jthread(take_work);
-    take_work();
-  }
-  const auto failed = std::ranges::find(results, false, &Result<>::has_value);
-  return failed == results.end() ? Result<>() : *failed;
 }
 
 }  // namespace leash::audit

@@ -70,7 +70,4 @@ class Run {
   std::vector<std::vector<Span>> stalls_;
 };
 
-// Calls `work` for each number below `count` on several threads. Gives the lowest one's Error.
-Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& work);
-
 }  // namespace leash::audit

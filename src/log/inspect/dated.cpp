@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
+#include "log/read/folders.h"
 #include "log/read/history.h"
 
 namespace leash::log {
@@ -56,6 +57,7 @@ void DatedVisitor::on_record(const Record& record) {
     if (tick_zeros_.size() > kAnchorsKept) tick_zeros_.erase(tick_zeros_.begin());
   }
   if (record.has_unlisted_since() && needs(record.body_case())) note_left_out(record);
+  on_any_record(record);
   if (const When time = time_of(record.tick()); in_window(time)) on_dated_record(time, record);
 }
 
@@ -124,6 +126,7 @@ bool DatedVisitor::end_was_noted() const {
 // The first anchor comes after the first records, so this looks ahead for it.
 void DatedVisitor::begin(const Boot& boot) {
   boot_ = boot;
+  site_ = site_of(disk_, boot.robot());
   tick_zeros_.clear();
   coverage_.begin_boot();
   covered_until_.reset();

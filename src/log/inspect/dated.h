@@ -34,6 +34,8 @@ class DatedVisitor : public RowVisitor {
 
  protected:
   virtual void on_dated_record(When /*time*/, const Record& /*record*/) {}
+  // Before that, and also for those that are read outside the window.
+  virtual void on_any_record(const Record& /*record*/) {}
   virtual void on_dated_row(When /*time*/, const Row& /*row*/) {}
   virtual void on_batch(Tick /*ticks_run*/) {}
   // For each Anchor that is read, in the window or not.
@@ -44,6 +46,8 @@ class DatedVisitor : public RowVisitor {
 
   // Of the boot that is being read.
   [[nodiscard]] const Boot& boot() const { return boot_; }
+  [[nodiscard]] const std::string& site() const { return site_; }
+  [[nodiscard]] Window window() const { return window_; }
   // When a recent tick started.
   [[nodiscard]] When time_of(Tick tick) const;
   // Whether the next boot, the mark or an archive has noted how far it got.
@@ -67,6 +71,7 @@ class DatedVisitor : public RowVisitor {
   std::optional<Tick> covered_until_;  // In this boot.
   When first_unconfirmed_;             // In the window.
   Boot boot_;
+  std::string site_;
   std::optional<std::map<BootId, Tick>> restarts_;  // Absent until they are needed.
   std::map<Tick, WallTime> tick_zeros_;             // By the tick of their anchor. The last few.
 };

@@ -25,7 +25,7 @@ class CsvExport final : public DatedVisitor {
                           : fmt::format(FMT_COMPILE("{},{},{},{},{}"), plan->frame(),
                                         csv_text(plan->model_version()), csv_text(plan->server()),
                                         csv_text(plan->relay()), plan->epoch());
-      person_cell_ = plan == nullptr ? "" : csv_text(plan->person());
+      last_cells_ = (plan == nullptr ? "" : csv_text(plan->person())) + ',' + csv_text(site());
     }
     line_.clear();
     if (time) {
@@ -40,7 +40,7 @@ class CsvExport final : public DatedVisitor {
     fmt::format_to(fmt::appender(line_), FMT_COMPILE(",{},{},{},{},{},{},{:d},{}\n"), boot_cells_,
                    row.tick, csv_micro(row.command.linear_um_s),
                    csv_micro(row.command.angular_urad_s), name(row.source), credit_cells_,
-                   row.confirmed, person_cell_);
+                   row.confirmed, last_cells_);
     out_.write(line_.data(), std::ssize(line_));
   }
 
@@ -51,15 +51,12 @@ class CsvExport final : public DatedVisitor {
   std::optional<Credit> credited_;
   std::string boot_cells_;
   std::string credit_cells_;
-  std::string person_cell_;
+  std::string last_cells_;
 };
 
 }  // namespace
 
-Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out, bool header) {
-  if (header)
-    out << "time,robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed,"
-           "person\n";
+Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out) {
   return CsvExport(disk, out).replay_window(window);
 }
 

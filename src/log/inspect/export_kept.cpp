@@ -10,16 +10,17 @@
 #include "log/inspect/kept.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
+#include "log/read/folders.h"
 
 namespace leash::log {
 
-Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out, bool header) {
-  if (header) out << "time,robot,boot,x,y,yaw,v,w\n";
+Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out) {
   const auto write = [&](const TrackPoint& point) {
-    fmt::print(out, "{},{},{:016x},{}\n", utc_text(point.measured), csv_text(point.robot),
+    fmt::print(out, "{},{},{:016x},{},{}\n", utc_text(point.measured), csv_text(point.robot),
                static_cast<std::uint64_t>(point.boot),
                point.pose ? fmt::format("{},,", fmt::join(*point.pose, ","))
-                          : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")));
+                          : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")),
+               csv_text(point.site));
   };
   Findings findings = TRY(for_each_point(disk, window, write));
   findings.add(TRY(DatedVisitor(disk).replay_window(window)));
@@ -51,14 +52,15 @@ Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out,
     fmt::print(out,
                R"({{"time":"{}","robot":{},"boot":"{:016x}","frame":{},"image":"{}.jpg",)"
                R"("views":{{{}}},"goal":{},"state":{},"instruction_id":{},"instruction":{},)"
-               R"("tick":{},"instruction_ticks":{},"plan":{}}})"
+               R"("tick":{},"instruction_ticks":{},"plan":{},"site":{}}})"
                "\n",
                utc_text(frame.captured), json_text(frame.robot), image.boot(), image.frame(), stem,
                fmt::join(views, ","), image.goal().empty() ? "null" : json_text(goal),
                nlohmann::json(std::vector(image.state().begin(), image.state().end())).dump(),
                frame.instruction(), image.has_unix_us() ? json_text(image.instruction()) : "null",
                json_or_null(frame.tick), json_or_null(frame.instruction_ticks),
-               frame.plan != nullptr ? '{' + json_fields_of(*frame.plan) + '}' : "null");
+               frame.plan != nullptr ? '{' + json_fields_of(*frame.plan) + '}' : "null",
+               json_text(site_of(disk, frame.robot)));
     return {};
   };
   Findings findings = TRY(for_each_frame(disk, window, write));

@@ -25,10 +25,11 @@ class StopsExport final : public DatedVisitor {
     const When began =
         time_of(std::clamp<Tick>(stop.lease_end_tick(), 0, std::max<Tick>(record.tick(), 0)));
     if (began && !asked_.overlaps({*began, *began})) return;
-    fmt::print(out_, "{},{},{:016x},{},{:.3f},{:.3f},{},{},{:d}\n", began ? utc_text(*began) : "",
-               csv_text(boot().robot()), boot().id(), stop.lease_end_tick(),
-               stop.from_linear_um_s() / 1e6, stop.from_angular_urad_s() / 1e6, stop.took_ms(),
-               stop.braking_ms(), stop.too_slow());
+    fmt::print(out_, "{},{},{:016x},{},{:.3f},{:.3f},{},{},{:d},{}\n",
+               began ? utc_text(*began) : "", csv_text(boot().robot()), boot().id(),
+               stop.lease_end_tick(), stop.from_linear_um_s() / 1e6,
+               stop.from_angular_urad_s() / 1e6, stop.took_ms(), stop.braking_ms(), stop.too_slow(),
+               csv_text(site()));
   }
 
   [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind == Record::kStop; }
@@ -39,8 +40,7 @@ class StopsExport final : public DatedVisitor {
 
 }  // namespace
 
-Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out, bool header) {
-  if (header) out << "time,robot,boot,tick,from_v,from_w,took_ms,braking_ms,too_slow\n";
+Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out) {
   StopsExport stops(disk, window, out);
   Findings findings = TRY(stops.replay_what_is_in(with_later_records(window, kLoggedWithin)));
   if (!window.is_all()) findings.add(TRY(DatedVisitor(disk).replay_window(window)));

@@ -92,7 +92,10 @@ class PointFinder final : public DatedVisitor {
 
  private:
   void on_dated_record(When time, const Record& record) override {
-    std::ranges::for_each(points_of(time, BootId{boot().id()}, record), std::ref(take_));
+    for (TrackPoint& point : points_of(time, BootId{boot().id()}, record)) {
+      point.site = site();
+      take_(point);
+    }
   }
 
   [[nodiscard]] bool needs(Record::BodyCase kind) const override { return kind == Record::kTrack; }

@@ -44,7 +44,8 @@ struct TrackPoint {
   BootId boot{};
   std::optional<std::array<float, 3>> pose;    // x, y, yaw.
   std::optional<std::array<float, 2>> speeds;  // v, w.
-  std::string robot;                           // Only from for_each_point().
+  std::string robot;                           // These two are only from for_each_point().
+  std::string site;
 };
 
 // In order of time. `time` is the record's.

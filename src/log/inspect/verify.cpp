@@ -11,14 +11,17 @@ class Verifier final : public DatedVisitor {
   Verifier(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {}
 
   void sum_up_boot() {
-    if (sums_.records == 0) return;
+    const bool goes_on = sums_.to > window().to;
+    if (sums_.records + sums_.confirmed == 0) return void(sums_ = {});
+    if (sums_.from) sums_.from = std::max(*sums_.from, window().from);
+    if (goes_on) sums_.to = window().to;
     out_ << fmt::format(
         "{}\n  from {} to {}\n  {} records; {} plans drove {} of {} confirmed ticks\n", sums_.title,
         local_text(sums_.from), local_text(sums_.to), sums_.records, sums_.plans, sums_.driven,
         sums_.confirmed);
-    if (sums_.cut_short) {
+    if (sums_.cut_short && !goes_on) {
       out_ << "  how it went on is not in this folder\n";
-    } else if (!sums_.ended) {
+    } else if (!sums_.ended && !goes_on) {
       out_ << fmt::format(
           "  no clean exit, so what came next is not known. Its last plans could have moved it "
           "for {} more ticks\n",
@@ -44,15 +47,18 @@ class Verifier final : public DatedVisitor {
     bool end_was_noted = false;
   };
 
-  void on_dated_record(When /*time*/, const Record& record) override {
+  void on_any_record(const Record& record) override {
     if (record.has_boot()) {
       sum_up_boot();
       sums_.title = describe(record, boot());
       sums_.end_was_noted = end_was_noted();
     }
+    sums_.ended |= record.has_end();
+  }
+
+  void on_dated_record(When /*time*/, const Record& record) override {
     ++sums_.records;
     sums_.plans += record.has_started() ? 1 : 0;
-    sums_.ended |= record.has_end();
   }
 
   void on_batch(Tick ticks_run) override {
@@ -84,9 +90,9 @@ class Verifier final : public DatedVisitor {
 
 }  // namespace
 
-Result<Findings> verify(io::Disk& disk, std::ostream& out) {
+Result<Findings> verify(io::Disk& disk, std::ostream& out, Window window) {
   Verifier verifier(disk, out);
-  Findings findings = TRY(verifier.replay_window({}));
+  Findings findings = TRY(verifier.replay_window(window));
   verifier.sum_up_boot();
   return findings;
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/parallel.h"
 #include "base/try.h"
 #include "io/disk/descriptor.h"
 #include "io/disk/posix_disk.h"
@@ -24,7 +25,7 @@ bool shows_a_log(const std::string& name) {
 }
 
 bool is_on_its_way(const std::string& name) {
-  return name == kIncomingName || name.ends_with(kSentExtension);
+  return name == kIncomingName || name == kSiteName || name.ends_with(kSentExtension);
 }
 
 bool is_never_a_log(const fs::path& path) {
@@ -72,7 +73,7 @@ class Search {
       }
     }
     const bool is_log = std::ranges::any_of(files, shows_a_log);
-    if (is_log) open(path);
+    if (is_log) found.logs.push_back({{path}});
     bool has_logs = is_log;
     for (const fs::path& folder : inner) has_logs |= visit(folder, in_log || is_log);
     if (has_logs || in_log) return has_logs;
@@ -92,18 +93,22 @@ class Search {
     return entry.is_symlink(unknown) && !exists(entry.status(unknown));
   }
 
-  void open(const fs::path& folder) {
-    if (auto disk = open_log(folder)) {
-      found.logs.push_back({{folder}, *std::move(disk)});
-    } else {
-      found.unreadable.push_back(disk.error());
-    }
-  }
-
   std::set<fs::path> met_;
 };
 
 }  // namespace
+
+// It is not synced, since the robot's next call would mend it.
+void note_site(io::Disk& disk, const std::string& site) {
+  if (site.empty() || site_of(disk, "") == site) return;
+  disk.jot(kSiteName, site + '\n');
+}
+
+std::string site_of(io::Disk& disk, const std::string& robot) {
+  const std::string noted = disk.read(kSiteName, 0, 256).value_or("");
+  if (const std::size_t end = noted.find('\n'); end != noted.npos) return noted.substr(0, end);
+  return robot.substr(0, robot.find('/') == robot.npos ? 0 : robot.find('/'));
+}
 
 Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
   std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
@@ -123,6 +128,15 @@ FoundLogs find_logs(std::span<const fs::path> paths) {
   Search search;
   for (const fs::path& path : paths) search.add_named(path);
   FoundLogs& found = search.found;
+  std::vector<Result<>> opened(found.logs.size());
+  std::ignore = in_parallel(opened.size(), [&](std::size_t i) {
+    OpenLog& log = found.logs[i];
+    return opened[i] = open_log(log.folders[0]).map([&](auto disk) { log.disk = std::move(disk); });
+  });
+  for (const Result<>& one : opened) {
+    if (!one) found.unreadable.push_back(one.error());
+  }
+  std::erase_if(found.logs, [](const OpenLog& log) { return !log.disk; });
   // Nothing is passed over unless something is read.
   if (found.logs.empty() && found.unreadable.empty() && found.mistaken.empty()) {
     for (const fs::path& path : paths) found.mistaken.push_back(no_log(path).value());

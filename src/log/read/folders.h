@@ -10,6 +10,12 @@
 
 namespace leash::log {
 
+// An archive that knows a robot's site names it in this file of the robot's folder.
+inline constexpr const char* kSiteName = "site.txt";
+void note_site(io::Disk& disk, const std::string& site);
+// By that file, or else by a name like SITE/ROBOT. Empty if neither says.
+std::string site_of(io::Disk& disk, const std::string& robot);
+
 struct OpenLog {
   std::vector<std::filesystem::path> folders;  // One, unless join_logs() has made it.
   std::unique_ptr<io::Disk> disk;              // For reading only.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
+#include "base/parallel.h"
 #include "base/try.h"
 #include "log/images/images.h"
 #include "log/segment.h"
@@ -84,17 +86,22 @@ class JoinedDisk final : public io::Disk {
 }  // namespace
 
 Result<std::vector<OpenLog>> join_logs(std::vector<OpenLog> logs) {
+  std::vector<std::set<BootId>> boots(logs.size());
+  const auto list_boots = [&](std::size_t i) -> Result<> {
+    for (const Segment& segment : TRY(list_segments(*logs[i].disk))) boots[i].insert(segment.boot);
+    for (const ClipFile& clip : TRY(list_clips(*logs[i].disk))) boots[i].insert(clip.boot);
+    return {};
+  };
+  TRY(in_parallel(logs.size(), list_boots));
   std::vector<std::size_t> group(logs.size());  // Each is named by its first folder.
   std::iota(group.begin(), group.end(), 0);
   std::map<BootId, std::size_t> first_with;
   for (std::size_t i = 0; i < logs.size(); ++i) {
-    const auto join_by = [&](BootId boot) {
+    for (const BootId boot : boots[i]) {
       const std::size_t other = group[first_with.try_emplace(boot, i).first->second];
       const std::size_t own = group[i];
       if (other != own) std::ranges::replace(group, std::max(own, other), std::min(own, other));
-    };
-    for (const Segment& segment : TRY(list_segments(*logs[i].disk))) join_by(segment.boot);
-    for (const ClipFile& clip : TRY(list_clips(*logs[i].disk))) join_by(clip.boot);
+    }
   }
   std::vector<OpenLog> joined(logs.size());
   std::map<std::size_t, std::vector<std::unique_ptr<io::Disk>>> groups;

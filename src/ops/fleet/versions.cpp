@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 namespace leash::ops {
 namespace {
@@ -37,17 +38,18 @@ auto relays_of(const Sites& sites) {
 }
 
 template <std::size_t kCount>
-void add_counts(const auto& from, std::array<double, kCount>& sums) {
+void add_counts(const auto& from, std::array<double, kCount>& sums, double times = 1) {
   for (int i = 0; i < std::min<int>(from.size(), kCount); ++i)
-    sums[i] += static_cast<double>(from[i]);
+    sums[i] += times * static_cast<double>(from[i]);
 }
 
-std::map<std::string, Work> work_in(const Sites& sites) {
+std::map<std::string, Work> work_in(const Sites& sites, bool since_order) {
   std::map<std::string, Work> all;
   for (const RelayState& relay : relays_of(sites)) {
     for (const VersionTotals& totals : relay.versions()) {
       Work& work = all[as_text(totals.version())];
       add_counts(totals.counts(), work.counts);
+      if (since_order) add_counts(totals.before_order(), work.counts, -1);
       work.robots += totals.robots();
     }
   }
@@ -61,7 +63,7 @@ Json ratio(double part, double whole) {
 
 Json versions_json(const Sites& sites) {
   Json list = Json::array();
-  for (const auto& [version, work] : work_in(sites)) {
+  for (const auto& [version, work] : work_in(sites, true)) {
     const auto& counts = work.counts;
     list.push_back({{"version", version},
                     {"robots", std::llround(work.robots)},
@@ -75,6 +77,16 @@ Json versions_json(const Sites& sites) {
                     {"local_stops", std::llround(counts[VersionWork::LOCAL_STOPS])}});
   }
   return list;
+}
+
+std::string span_in_words(const Sites& sites) {
+  std::set<std::string> starts;
+  for (const RelayState& relay : relays_of(sites)) {
+    if (relay.versions().empty()) continue;
+    starts.insert(relay.rollout().empty() ? "its start" : "order " + as_text(relay.rollout()));
+  }
+  if (starts.size() > 3) return "each relay counts from its last order for a model";
+  return fmt::format("each relay counts from {}", fmt::join(starts, ", or "));
 }
 
 Json shadows_json(const Sites& sites) {
@@ -119,7 +131,8 @@ Json shadow_servers_json(const Sites& sites) {
 }  // namespace
 
 std::vector<Finding> judge_versions(const States& states) {
-  const std::map<std::string, Work> all = work_in({&states});
+  // After a whole rollout, only earlier work can show what the last version would have done.
+  const std::map<std::string, Work> all = work_in({&states}, false);
   const auto rate = [](const auto& entry) {
     const Work& work = entry.second;
     return work.done() >= kEnoughTasks ? work.done() / std::max(work.planned_s(), 1.0) : 0;
@@ -141,6 +154,7 @@ std::vector<Finding> judge_versions(const States& states) {
 
 void add_versions(const Sites& sites, Json& status) {
   status["versions"] = versions_json(sites);
+  status["versions_span"] = span_in_words(sites);
   status["shadows"] = shadows_json(sites);
   status["shadow_servers"] = shadow_servers_json(sites);
 }

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "ops/names.h"
+#include "orders/order.h"
+#include "orders/vendors.h"
 
 namespace leash::ops {
 namespace {
@@ -38,7 +40,26 @@ void Odometer::see(Instant at, RelayState& relay) {
     }
     count_work(at, now, known, boot);
   }
+  follow_rollouts(relay);
   list_versions(at, relay);
+}
+
+// Versions are comparable only over the same time. One customer's order begins nobody else's anew.
+void Odometer::follow_rollouts(RelayState& relay) {
+  const std::set<std::string> known = std::exchange(rollouts_, {});
+  const wire::Order* newest = nullptr;
+  for (std::uint32_t place = 0; const wire::Order& order : relay.orders()) {
+    const bool is_customers = !relay.zone().empty() && place++ >= relay.orders_of_zone() &&
+                              !orders::is_vendors(order.id().series());
+    if (order.kind() != wire::Order::MODEL || is_customers) continue;
+    if (known.contains(*rollouts_.insert(orders::id_text(order)).first)) continue;
+    if (newest == nullptr || orders::overrides(order, *newest)) newest = &order;
+  }
+  if (newest != nullptr) {
+    rollout_ = orders::id_text(*newest);
+    for (auto& [name, version] : versions_) version.before_order = version.counts;
+  }
+  relay.set_rollout(rollout_);
 }
 
 void Odometer::count_work(Instant now, const wire::Telemetry& telemetry, bool known, Boot& boot) {
@@ -75,6 +96,7 @@ void Odometer::list_versions(Instant now, RelayState& relay) {
     VersionTotals& totals = *relay.add_versions();
     totals.set_version(name);
     totals.mutable_counts()->Add(version.counts.begin(), version.counts.end());
+    totals.mutable_before_order()->Add(version.before_order.begin(), version.before_order.end());
     totals.set_robots(robots[name]);
   }
 }

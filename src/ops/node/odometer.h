@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -41,14 +42,18 @@ class Odometer {
   };
   struct Version {
     WorkCounts counts{};
+    WorkCounts before_order{};
     Instant seen;
   };
 
   void count_work(Instant now, const wire::Telemetry& telemetry, bool known, Boot& boot);
+  void follow_rollouts(RelayState& relay);
   void list_versions(Instant now, RelayState& relay);
 
   Totals total_;
   std::map<std::string, Version> versions_;
+  std::set<std::string> rollouts_;  // The orders for models that were in force at the last look.
+  std::string rollout_;
   std::map<std::pair<std::string, std::uint64_t>, Boot> boots_;
 };
 

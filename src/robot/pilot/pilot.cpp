@@ -135,6 +135,7 @@ void Pilot::chain_instruction(Instant now, std::string text, std::string goal_im
 void Pilot::begin_instruction(Instant now, std::string text, std::string goal_image,
                               std::uint32_t chained) {
   const bool parks = text.empty() && !driver_.is_person();
+  const InstructionId follows = instruction();
   gate_.set_instruction(InstructionId{parks ? 0 : ++instructions_}, chained);
   commitment_.forget();
   ++changes_;
@@ -145,7 +146,15 @@ void Pilot::begin_instruction(Instant now, std::string text, std::string goal_im
   relay_cause_.let_change();
   send_order(std::nullopt);
 
-  log::Instruction& record = *feed_.note(now, Record::kInstruction).mutable_instruction();
+  Record& whole = feed_.note(now, Record::kInstruction);
+  log::Instruction& record = *whole.mutable_instruction();
+  record.set_follows(static_cast<std::uint32_t>(follows));
+  record.set_outcome(std::exchange(outcome_, log::Instruction::UNSTATED));
+  if (record.outcome() == log::Instruction::GOES_ON) {
+    record.set_task_began(task_began_);
+  } else {
+    task_began_ = whole.tick();
+  }
   record.set_id(static_cast<std::uint32_t>(instruction()));
   record.set_text(instruction_text_);
   record.set_task(task_name_);
@@ -159,6 +168,7 @@ void Pilot::set_driver(Instant now, Driver driver) {
   gate_.set_driver({driver_.person, driver_.takeover});
   // The first to be reported may have been decided already.
   ticks_to_take_ = 2;
+  outcome_ = log::Instruction::GOES_ON;
   set_instruction(now, instruction_text_, goal_image_);
   tally_.versions.note_person(driver_.is_person());
 }

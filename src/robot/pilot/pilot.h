@@ -83,8 +83,11 @@ class Pilot {
   void set_instruction(Instant now, std::string text, std::string goal_image = {});
   // Lets the lease run on, and goes on taking plans for frames that were sent under the last.
   void chain_instruction(Instant now, std::string text, std::string goal_image = {});
-  // Call it before the next instruction is given, if this one's task was done.
-  void note_task_done() { tally_.versions.finish_task(); }
+  // Call it before the next instruction is given, with what became of this one's task.
+  void note_outcome(log::Instruction::Outcome outcome) {
+    outcome_ = outcome;
+    if (outcome == log::Instruction::DONE) tally_.versions.finish_task();
+  }
   // For the log: the id that its caller gave it.
   void name_next_instruction(std::string name) { task_name_ = std::move(name); }
   // The weight to ask the relay for. 0: that of the robot's key.
@@ -256,6 +259,8 @@ class Pilot {
   Tally tally_;
   std::string relay_;
   std::string instruction_text_;
+  log::Instruction::Outcome outcome_ = log::Instruction::UNSTATED;
+  Tick task_began_ = 0;
   std::string task_name_;
   std::string goal_image_;
   std::uint64_t goal_digest_ = 0;

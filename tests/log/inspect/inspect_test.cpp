@@ -185,14 +185,51 @@ TEST_F(Afternoon, VerifySumsUpEachBootAndNamesDamage) {
 TEST_F(Afternoon, CsvHasARowForEachTickAndKeepsTextAsText) {
   rig::Drive odd(disk, {.boot = 2, .model_version = "=1,\"2\""});
   odd.run(12min);
-  ASSERT_TRUE(export_csv(disk, {kAfternoon + 599s, kAfternoon + 602s}, out));
+  ASSERT_TRUE(export_csv(disk, {kAfternoon + 599s, kAfternoon + 602s}, out << kCsvHeader));
   const std::vector<std::string> lines = lines_of(out);
   ASSERT_EQ(lines.size(), 1 + 151);
   const guard::Command& motor = odd.motors.at(30'000);
   EXPECT_EQ(lines[51],
             fmt::format(R"(2026-03-09T14:13:00.000Z,pickers:7,0000000000000002,30000,)"
-                        R"({:.6f},{:.6f},plan,29960,"'=1,""2""",pool:12,relay-a,1,1,)",
+                        R"({:.6f},{:.6f},plan,29960,"'=1,""2""",pool:12,relay-a,1,1,,)",
                         motor.velocity.linear_um_s / 1e6, motor.velocity.angular_urad_s / 1e6));
+}
+
+TEST_F(Afternoon, VerifyOfASpanCountsOnlyThatAndSkipsDamageFarFromIt) {
+  drive.witnessed = false;
+  drive.run(55min);
+  damage(0, 0.5);
+  EXPECT_THAT(verify(disk, out, {kAfternoon + 31min, kAfternoon + 32min}).value(), IsSound());
+  EXPECT_THAT(out.str(), AllOf(HasSubstr("pickers:7"), HasSubstr("from 2026-03-09 14:34:00.000"),
+                               HasSubstr("of 3001 confirmed"), Not(HasSubstr("not"))));
+  EXPECT_THAT(verify(disk, out, {kAfternoon + 4min, kAfternoon + 6min})->damage, Not(IsEmpty()));
+  EXPECT_THAT(verify(disk, out, {kAfternoon + 54min, kAfternoon + 1h})->unknown, Not(IsEmpty()));
+}
+
+TEST_F(Afternoon, ATasksOutcomeIsUnknownUnlessItsOwnEndIsLogged) {
+  drive.witnessed = false;
+  const auto follow = [&](Duration after, Instruction::Outcome outcome, const std::string& text) {
+    drive.run(after);
+    drive.pilot().note_outcome(outcome);
+    drive.instruct(text);
+  };
+  follow(10s, Instruction::UNSTATED, "ends in the lost segment");
+  follow(15min, Instruction::CANCELLED, "begins there");
+  follow(1min, Instruction::DONE, "long \xff");
+  follow(40min, Instruction::DONE, "the power fails");
+  drive.run(10s);
+  ASSERT_TRUE(disk.remove(std::next(rig::files_of(disk).begin())->first));
+  EXPECT_THAT(export_tasks(disk, {}, out)->damage, Not(IsEmpty()));
+  EXPECT_THAT(lines_of(out),
+              testing::ElementsAre(HasSubstr("go to bay 4,unknown,"),
+                                   HasSubstr("Z,,,pickers:7,000000000000b001,,ends in the lost "
+                                             "segment,unknown,"),
+                                   HasSubstr("long \uFFFD,done,"), HasSubstr("fails,unknown,")));
+  out.str("");
+  EXPECT_THAT(export_tasks(disk, {kAfternoon + 36min, kAfternoon + 37min}, out).value(), IsSound());
+  EXPECT_THAT(lines_of(out),
+              testing::ElementsAre(AllOf(testing::StartsWith("2026-03-09T14:19:09.9"),
+                                         HasSubstr(R"(,open,"[""policy-7""]",[],60.02,0.00,)"))));
 }
 
 // The messages by channel. tools/mcap checks the rest of the file, with the format's own reader.

@@ -8,6 +8,7 @@ import pytest
 from rig import get, now, wait_for
 from rig.models import NUMBERED, SMALL, Kserve, steady
 from rig.orders import Desk
+from rig.orders import serve as serve_steady
 
 # Each task is to face a little further left, so the mirrored policy never finishes one.
 SHIFT = """
@@ -112,3 +113,25 @@ def test_tasks_that_a_model_ends_at_their_first_frame_are_counted(site):
         robot.do(f"robot.set_task('bay {task}')")
         assert wait_for(lambda: len(robot.events("end")) == task + 2, 30)
     assert wait_for(lambda: rows(site, "versions").get("nav/1", {}).get("tasks_done") == 3, 20)
+
+
+def test_a_canarys_figures_count_from_its_order(site):
+    desk = Desk(site)
+    for version in "1", "2":
+        serve_steady(site, version)
+    robots = [site.robot("", top='model_version = "nav/1"') for _ in range(2)]
+
+    def finishes(robot, version, tasks):
+        robot.do("robot.finish_task(task)")
+        return wait_for(lambda: rows(site, "versions")[version]["tasks_done"] == tasks, 30)
+
+    for robot in robots:
+        robot.do("task = robot.set_task('go')")
+        robot.drives(1)
+    assert finishes(robots[0], "nav/1", 1)
+    given = desk.give("model", "nav/2", "--robots", "robot-2", "--force", "--wait")
+    assert wait_for(lambda: f"counts from order {given}" in site.status().stdout, 30)
+    assert rows(site, "versions")["nav/1"]["tasks_done"] == 0
+    assert wait_for(lambda: "nav/2" in rows(site, "versions"), 30)
+    assert finishes(robots[1], "nav/2", 1)
+    assert 'tasks_done_total{model_version="nav/1"} 1' in get(site.addresses[0], "/metrics")[1]

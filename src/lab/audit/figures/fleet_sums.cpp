@@ -2,6 +2,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/parallel.h"
 #include "base/time.h"
 #include "base/try.h"
 #include "lab/audit/figures/fault_costs.h"
