@@ -149,15 +149,18 @@ def main() -> None:
     parser.add_argument("--clip", action="store_true", help="clip each plan to the robot's limits")
     parser.add_argument("--rescue", choices=("script", "by-hand"),
                         help="put glass in the first robot's way, and have it driven out so")
+    parser.add_argument("--learn", type=Path, metavar="TABLE",
+                        help="train anew, also on the rescues in this folder of training_table.py")
     parser.add_argument("--address", default="127.0.0.1:7300", help="the relay's")
     parser.add_argument("--out", type=Path, default="out/pillars", help="for the net and the runs")
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
     flags.out.mkdir(parents=True, exist_ok=True)
-    if not (net := flags.out / f"net-{flags.updates}-{flags.seed}.pt").exists():
+    net = flags.out / f"net-{flags.updates}-{flags.seed}{'-retrained' if flags.learn else ''}.pt"
+    if flags.learn or not net.exists():
         print(f"Training {net}", file=sys.stderr)
-        train.train(net, flags.updates, flags.seed)
+        train.train(net, flags.updates, flags.seed, flags.learn)
     for ms in flags.ms:
         drive(flags, net, folder := flags.out / f"{ms}ms", ms)
         picture.draw(np.loadtxt(lines_of(folder / "robot-1.track"), ndmin=2), folder / "path.png")

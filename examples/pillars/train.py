@@ -1,5 +1,10 @@
-"""Teaches a small convolutional net to drive from pixels alone, by cloning a demonstrator."""
+"""Teaches a small convolutional net to drive from pixels alone, by cloning a demonstrator.
 
+Given a table of examples/training_table.py, it also clones the people who drove in that.
+"""
+
+import itertools
+import json
 import math
 import sys
 from pathlib import Path
@@ -7,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from PIL import Image
 from torch import nn
 
 import yard
@@ -63,8 +69,33 @@ def draw_views(count: int, random: Any) -> tuple[Any, Any]:
     return np.array(images), np.array(goals)
 
 
-def train(file: Path, updates: int, seed: int) -> None:
+class Rescues:
+    """The rows of a table in which a person drove."""
+
+    def __init__(self, folder: Path) -> None:
+        rows = [row for row in map(json.loads, (folder / "table.jsonl").read_text().splitlines())
+                if row["driver"] == "person"]
+        if not rows:
+            raise SystemExit(f"no person drove in {folder}")
+        # The demonstrator's pictures are sharp. A net must not tell these from them by their blur.
+        ways = itertools.cycle([Image.NEAREST, Image.BILINEAR])
+        self.images = torch.tensor(np.array([
+            np.asarray(Image.open(folder / row["image"]).resize((WIDTH, HEIGHT), way))
+            for row, way in zip(rows, ways)]))
+        self.pillars = torch.tensor([list(yard.PILLARS).index(row["task"].split()[-2])
+                                     for row in rows])
+        self.actions, self.on_plan = (torch.tensor([row[key] for row in rows])
+                                      for key in ("action", "on_plan"))
+
+    def error(self, plans: Any, rows: Any) -> Any:
+        """Of the net's plans for those rows, on the steps that the person drove."""
+        own, driven = plans[torch.arange(len(rows)), self.pillars[rows]], self.on_plan[rows]
+        return nn.functional.smooth_l1_loss(own[driven], self.actions[rows][driven], beta=0.05)
+
+
+def train(file: Path, updates: int, seed: int, table: Path | None = None) -> None:
     torch.manual_seed(seed)
+    rescues = Rescues(table) if table else None
     views, goals = draw_views(4 * updates, np.random.default_rng(seed))
     images, plans = torch.tensor(views), torch.tensor(demonstrate(goals)).float()
     arrived = torch.tensor((abs(goals) < 0.9) & (abs(np.angle(goals)) < 0.5)).float()
@@ -73,9 +104,16 @@ def train(file: Path, updates: int, seed: int) -> None:
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimiser, 6e-3, total_steps=updates)
     for update in range(1, updates + 1):
         rows = torch.randint(len(images), (32,))
-        plan, done = net(images[rows])
-        loss: Any = (nn.functional.smooth_l1_loss(plan, plans[rows], beta=0.05)
-                     + 0.2 * nn.functional.binary_cross_entropy_with_logits(done, arrived[rows]))
+        batch = images[rows]
+        if rescues:
+            rescued = torch.randint(len(rescues.images), (8,))
+            batch = torch.cat([batch, rescues.images[rescued]])
+        plan, done = net(batch)
+        loss: Any = (
+            nn.functional.smooth_l1_loss(plan[:32], plans[rows], beta=0.05)
+            + 0.2 * nn.functional.binary_cross_entropy_with_logits(done[:32], arrived[rows]))
+        if rescues:
+            loss += 0.25 * rescues.error(plan[32:], rescued)
         optimiser.zero_grad()
         loss.backward()
         optimiser.step()
