@@ -12,4 +12,4 @@ Area: orders. Status: fixed.
 A request that begins an order, or brings a hold that is under a second old, has a separate allowance. A customer can thus cost a hub twice the links and requests that it could.
 Urgency goes by the hold's age in the book, and not by the link's age, since commands that gave way return on new links.
 
-**Test.** `EstateOrders.CommandsThatWaitShutOutAndDelayNoHold`, and `test_commands_that_wait_shut_out_no_hold` with real processes.
+**Test.** `EstateOrders.CommandsThatWaitShutOutAndDelayNoHold`, `ASiteThatHasSpentItsRateStillGivesAHoldAtOnce`, and `test_commands_that_wait_shut_out_no_hold` with real processes.

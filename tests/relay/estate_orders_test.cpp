@@ -230,7 +230,26 @@ TEST_F(EstateOrders, OneCustomersRequestsHaveARateThatNoOtherSpends) {
     EXPECT_THAT(run(site, {.roll_call = wire::Order()}).robots, testing::SizeIs(1)) << site;
 }
 
-// They have more links than a hub keeps, and ask more often than it answers.
+TEST_F(EstateOrders, ASiteThatHasSpentItsRateStillGivesAHoldAtOnce) {
+  orders::Messenger& flooder = desk_of("shop");
+  flooder.begin(board_.now(), {});
+  ASSERT_TRUE(board_.run_until([&] { return flooder.done(); }));
+  for (int i = 0; i < 5000; ++i) {
+    board_.after(i * 200us, [&flooder, i] {
+      wire::Envelope message;
+      message.mutable_order_request()->set_number(1000 + i);
+      flooder.for_each_link("", [&](auto&, wire::Channel& channel) { channel.send(message); });
+    });
+  }
+  board_.run_for(300ms);
+  for (int i = 0; i < 5; ++i) {
+    const Instant began = board_.now();
+    EXPECT_TRUE(holds("shop"));
+    EXPECT_LT(board_.now() - began, 100ms);
+  }
+}
+
+// They have more links than a hub keeps.
 TEST_F(EstateOrders, CommandsThatWaitShutOutAndDelayNoHold) {
   ASSERT_TRUE(drives("shop", "a1"));
   robots_.back().port.unplug();
