@@ -180,7 +180,8 @@ def main() -> int:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4])
     parser.add_argument("--pod", type=int, default=10, help="the most GPUs behind one server")
-    parser.add_argument("--real", action="store_true", help="as real processes, one run at a time")
+    parser.add_argument("--real", action="store_true",
+                        help="as real processes, one run at a time; needs eight idle cores")
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):

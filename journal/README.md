@@ -112,6 +112,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [The physics reads stamped commands from shared memory](lab-physics.md) | current |
 | [The search for faults](search.md) | current |
 | [The simulator's speed](simulator.md) | current |
+| [What faults cost real processes](faults-on-real-processes.md) | current |
 
 ## Library
 

@@ -46,6 +46,38 @@ Second by second before the stop, the old build was 53 to 76% busy and the new 6
 
 The profile is now flat: OpenSSL 33%, `sendmsg` 17% with its delivery on loopback, `recvmmsg` 10%, copying 6% and steering 4%. Each byte is opened and sealed once, and a record layer of our own is ruled out.
 
+## A second look
+
+The same load of 1,000 robots ran on a host with a load of 22 to 54. The hub's share of a core for the same work varied from 60 to 80%, with the host's other work.
+
+| condition | runs | under 95% of fresh ticks |
+| --- | --- | --- |
+| stolen time under 1%, at usual priority | 6 | 0 |
+| the same, at real-time priority beside a busy loop | 2 | 1 |
+| `perf` sampling the hub | 5 | 5 |
+| 30 to 39% of its core stolen | 2 | 2 |
+
+So a hub falls behind once anything takes about a fifth more of its core. The sixth sampled run lost its line of figures, and four runs that shared the core with another test are left out.
+
+| part | share of the hub's time |
+| --- | --- |
+| OpenSSL, opening and sealing 21 packets a frame each way. The cipher is 12 of the 30 | 30% |
+| `sendmsg`, with its delivery on loopback, and `recvmmsg` | 22% |
+| steering and sweeps | 11% |
+| copying | 7% |
+| the heap | 6 to 7% |
+
+| tried | gain | kept |
+| --- | --- | --- |
+| Packets that wait are copied into a pool | The heap's share fell from 7.0 and 6.1% to 4.4 and 4.3%. That is too little to see in the total | yes |
+| Intel's TBB allocator, or glibc's without fast bins, beside an unchanged hub on one core | None, within a noise of 5% | no |
+
+**The headroom is still missed.** Half of the time is the library's and the kernel's cost for each packet. Fewer, larger records between a hub and its pod would save up to a tenth, but need a second layer of cutting, and were not built.
+Runs that had fallen behind sent up to a tenth more bytes for each frame, most likely since robots take the hub's shedding for loss. That was not traced. The pod was not profiled.
+
+A fleet that starts together met another limit: each robot dials every listed hub, and a hub greeted 500 a second after its first 8,000. A handshake that proves a key now uses none of that, unless the same node has had four lately.
+One hub linked 10,000 robots in 9.6 s against 10.8, in one run each, where it also had to serve them all. No larger fleet has run since.
+
 ## The simulator's model
 
 It charges 45 µs for each wake, and knows no limit on wakes. It gives 45% with 100 robots, 65% with 400 and 85% with 780, where a real hub now takes about 40% with 400 and 75% with 1,000.
