@@ -108,6 +108,7 @@ Result<> ClipSender::take_step(ArchiveLink& archive, const log::ClipFile& clip, 
     const io::FileInfo file{clip.name, clip.bytes};
     if (state == State::kNew) {
       state = TRY(archive.ask(offer_of(file))) == Reply::LISTED ? State::kHeld : State::kWanted;
+      if (state == State::kHeld && archive.last_reply().bucket_fails()) state = State::kNotInBucket;
       return {};
     }
     TRY(check_owner(clip).map_error(skip));

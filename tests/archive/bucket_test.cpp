@@ -11,6 +11,7 @@
 #include "archive/service.h"
 #include "io/disk/posix_disk.h"
 #include "log/inspect/inspect.h"
+#include "log/read/folders.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "retention/archiver.h"
@@ -42,7 +43,8 @@ class MemoryBucket final : public Bucket {
     return find(key).value().bytes.substr(offset, bytes);
   }
   Result<Listing> list(const std::string& folder) override {
-    if (!lists) return fail("it is down");
+    if (!lists) refusals += folder.starts_with('.');
+    if (!lists || (!lists_robots && folder == "picker/")) return fail("it is down");
     const std::lock_guard lock(mutex_);
     Listing listing;
     for (const auto& [key, object] : objects_) {
@@ -70,7 +72,8 @@ class MemoryBucket final : public Bucket {
     objects_.erase(key);
   }
 
-  std::atomic<bool> takes = true, gives = true, lists = true, forgets = false;
+  std::atomic<bool> takes = true, gives = true, lists = true, lists_robots = true, forgets = false;
+  std::atomic<int> refusals = 0;  // Of the archive's regular look.
 
  private:
   std::mutex mutex_;
@@ -276,6 +279,43 @@ TEST_F(Bucketed, ABackupGetsWhatCameSinceAndPrunedFilesStayAway) {
   EXPECT_TRUE(comes_true([&] { return has_back(4) && is_restored(); }));
 }
 
+TEST_F(Bucketed, ARobotWhoseFolderCannotBeListedIsMissed) {
+  archive_all();
+  stop();
+  remove_all(config.folder);
+  bucket->lists_robots = false;
+  start();
+  ASSERT_TRUE(comes_true([&] { return exists(folder / log::kRestoringName); }));
+  EXPECT_EQ(log::find_logs({&config.folder, 1}).logs.size(), 1);
+  EXPECT_FALSE(findings_in(folder).empty());
+}
+
+TEST_F(Bucketed, ADamagedManifestHoldsUpNoSegment) {
+  archive_all();
+  stop();
+  remove_all(config.folder);
+  bucket->set("picker/manifest.txt", {retention::sha256_of("as it was"), "damaged"});
+  start();
+  EXPECT_TRUE(comes_true([&] { return is_restored() && has_back(1) && has_back(4); }));
+}
+
+TEST_F(Bucketed, AStoreThatHasGoneBackInTimeIsFilledAgain) {
+  archive_all();
+  for (const bool was_down : {true, false}) {
+    bucket->lists = !was_down;
+    ASSERT_TRUE(comes_true(
+        [&, seen = bucket->refusals.load()] { return !was_down || bucket->refusals > seen; }));
+    bucket->erase("picker/manifest.txt");
+    for (const int boot : {1, 4}) bucket->erase("picker/" + segment_of_boot(boot));
+    bucket->lists = true;
+    retention::Archiver restarted(robot, BootId{5}, 0s);
+    if (!was_down) call(restarted);
+    EXPECT_TRUE(comes_true([&] {
+      return bucket->find("picker/" + segment_of_boot(1)) && bucket->find("picker/manifest.txt");
+    }));
+  }
+}
+
 TEST_F(Bucketed, AnOpenSegmentGoesOnceItsRobotHasFallenSilent) {
   config.bucket_times.open_rest = 300ms;
   archive_all();
@@ -314,6 +354,7 @@ class BucketFetch : public Bucketed {
     start();
     const auto link = retention::make_link(address, key, 1e12, {});
     EXPECT_TRUE(retention::Archiver(day, BootId{3}, 24h).run(link.get(), true));
+    EXPECT_TRUE(comes_true([&] { return is_restored(); }));
     stop();
   }
 
@@ -350,6 +391,15 @@ TEST_F(BucketFetch, TakesASpanWithItsNeighboursAndShowsWhatTheBucketHasLost) {
   bucket->gives = false;
   EXPECT_EQ(fetch({kAfternoon, kAfternoon + 1min}), "it is busy");
   EXPECT_EQ(fetch({}), "it is busy");
+}
+
+TEST_F(BucketFetch, AHoleInABootIsFilledAndItsPrunedStartIsNot) {
+  const auto name = [&](int number) { return folder / log::segment_name(number, BootId{1}); };
+  for (const int number : {1, 4, 5}) remove(name(number));
+  start();
+  EXPECT_TRUE(comes_true([&] { return exists(name(4)) && exists(name(5)); }));
+  stop();
+  EXPECT_FALSE(exists(name(1)));
 }
 
 TEST(BucketConfig, RefusesWhatWouldReachNoBucket) {

@@ -19,7 +19,7 @@ struct Object {
 };
 
 struct Listing {
-  std::vector<io::FileInfo> files;  // The last to have come is first.
+  std::vector<io::FileInfo> files;  // Backwards, by the day that they came and then by name.
   std::vector<std::string> folders;
 };
 
@@ -38,7 +38,6 @@ class Bucket {
   virtual Result<> put(const std::string& key, const std::string& bytes) = 0;
   // Without its bytes. Like get(), it gives nothing if there is no such object.
   virtual Result<std::optional<Object>> head(const std::string& key) = 0;
-  // Fails if the bytes have changed since put().
   virtual Result<std::optional<Object>> get(const std::string& key) = 0;
   // The range must be within the object.
   virtual Result<std::string> read(const std::string& key, std::uint64_t offset,

@@ -49,7 +49,8 @@ class BucketDisk final : public io::Disk {
 
 // Of one boot's segments. A clock that has not been set yet counts as earlier than all.
 std::span<const log::Segment> within(io::Disk& disk, std::span<const log::Segment> boot,
-                                     const log::Manifest::Entry* entry, log::Window window) {
+                                     const log::Manifest& manifest, log::Window window) {
+  const log::Manifest::Entry* entry = manifest.find(boot.front().boot);
   const auto opens = [&](const log::Segment& segment) {
     const log::Opening opening = log::read_opening(disk, segment);
     return log::set_time(opening.tick.value_or(0), opening.tick_zero).value_or(WallTime());
@@ -58,6 +59,12 @@ std::span<const log::Segment> within(io::Disk& disk, std::span<const log::Segmen
   const auto is_early = [&](WallTime ends) { return ends + 1min < window.from; };
   const bool is_listed = entry != nullptr && entry->last == boot.back().number && !entry->found;
   if (is_listed && is_early(WallTime(entry->unix_ms * 1ms))) return {};
+  const auto ends_late = [&](const log::Manifest::Entry& one) {
+    return WallTime(one.unix_ms * 1ms) > window.to;
+  };
+  const bool follows =
+      is_listed && entry != manifest.entries().data() && entry[-1].last + 1 == boot.front().number;
+  if (follows && ends_late(entry[-1]) && ends_late(*entry)) return {};
   if (opens(boot.front()) > window.to && opens(boot.back()) > window.to) return {};
   const auto first_after = [&](WallTime time) {
     return std::ranges::partition_point(boot, [&](const auto& one) { return opens(one) <= time; });
@@ -75,13 +82,27 @@ std::span<const log::Segment> within(io::Disk& disk, std::span<const log::Segmen
 
 Result<> find_logs(Bucket& bucket, const std::string& folder,
                    const std::function<void(const BucketLog&)>& on_log) {
-  Listing listing = TRY(Shelf(bucket, folder).list());
-  std::ranges::sort(listing.files, {}, &io::FileInfo::name);
-  if (!listing.files.empty()) on_log({folder, std::move(listing.files)});
-  if (std::ranges::count(folder, '/') >= kFolderDepth) return {};
-  for (const std::string& name : listing.folders)
-    TRY(find_logs(bucket, folder + name + "/", on_log));
-  return {};
+  std::mutex mutex;
+  Result<> outcome;
+  int failures = 0;
+  boost::asio::thread_pool threads(kFetchedAtOnce);
+  const std::function<void(const std::string&)> visit = [&](const std::string& here) {
+    Result<Listing> listing = Shelf(bucket, here).list();
+    if (!listing) {
+      const std::lock_guard lock(mutex);
+      outcome = tl::unexpected(listing.error());
+      if (++failures == kFetchedAtOnce) threads.stop();
+      return;
+    }
+    std::ranges::sort(listing->files, {}, &io::FileInfo::name);
+    if (!listing->files.empty() && !here.empty()) on_log({here, std::move(listing->files)});
+    if (std::ranges::count(here, '/') >= kFolderDepth) return;
+    for (const std::string& name : listing->folders)
+      post(threads, [&visit, inner = here + name + "/"] { visit(inner); });
+  };
+  visit(folder);
+  threads.join();
+  return outcome;
 }
 
 Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log,
@@ -101,7 +122,7 @@ Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log
   std::map<BootId, std::span<const log::Segment>> chosen;
   std::set<std::uint64_t> numbers;
   for (const auto& [id, boot] : boots) {
-    chosen[id] = window.is_all() ? boot : within(remote, boot, whole.find(id), window);
+    chosen[id] = window.is_all() ? boot : within(remote, boot, whole, window);
     for (const log::Segment& one : chosen[id]) numbers.insert(one.number);
   }
   std::vector<io::FileInfo> files;
@@ -137,6 +158,8 @@ Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log
   }
   threads.join();
   TRY(outcome);
+  if (shelf.has_damaged_manifest())
+    return fail("its files are here, but the bucket's manifest is damaged, so some may be missing");
 
   // It lists what should be here, so that `verify` misses what the bucket has lost.
   log::Manifest manifest;

@@ -16,7 +16,7 @@ struct BucketLog {
   std::vector<io::FileInfo> files;
 };
 
-// Calls `on_log` for each that is in `folder` or under it.
+// Calls `on_log` for each that is in `folder` or under it, on several threads at once.
 Result<> find_logs(Bucket& bucket, const std::string& folder,
                    const std::function<void(const BucketLog&)>& on_log);
 

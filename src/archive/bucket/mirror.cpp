@@ -8,7 +8,6 @@
 #include <future>
 
 #include "base/try.h"
-#include "io/disk/posix_disk.h"
 
 namespace leash::archive {
 namespace {
@@ -39,23 +38,19 @@ Result<Reply::Kind> Mirror::serve(Visit& visit, const Request& request, const Ta
   Folder& folder = folder_of(visit.folder);
   const io::FileInfo file{request.offer().name(), request.offer().bytes()};
   bool is_known = !request.has_offer() || has(folder, kRestoredName);
-  if (!is_known && !has(folder, log::kRestoringName)) {
+  if (!is_known && coming_back(folder).empty()) {
     is_known = await(visit, folder, [this, &folder]() -> Result<> {
       return find_lost(folder, TRY(Shelf(bucket_, folder.name).list())).map([](const auto&) {});
     });
   }
-  if (!request.offer().sha256().empty() && has(folder, log::kRestoringName)) {
-    const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(path_ / folder.name));
-    if (is_coming_back(read_coming_back(*disk), file) && !has(folder, file.name))
-      await(visit, folder, [this, &folder, file] { return restore(folder, file); });
-  }
+  if (!request.offer().sha256().empty() && !has(folder, file.name) &&
+      is_coming_back(coming_back(folder), file))
+    await(visit, folder, [this, &folder, file] { return restore(folder, file); });
 
   std::unique_lock writing(folder.writing);
-  // Until the bucket answers, nobody knows whether this robot has older records.
   if (!is_known && !only_asks(request) && !has(folder, log::kManifestName) &&
       !has(folder, log::kRestoringName)) {
-    const std::unique_ptr<io::Disk> disk = TRY(make(folder));
-    TRY(store(*disk, log::kRestoringName, ""));
+    TRY(mark_unknown(folder));
     sweep_soon(folder.name);
   }
   Confirmed confirmed;
@@ -146,7 +141,7 @@ void Mirror::schedule(Folder& folder, Instant when) {
 
 void Mirror::watch(const std::stop_token& stop) {
   std::condition_variable_any never;
-  for (bool was_well = true; !stop.stop_requested();) {
+  for (bool was_well = true, was_down = false; !stop.stop_requested();) {
     const Instant asked = clock_.now();
     const Result<Listing> answer = bucket_.list(".none/");
     if (stop.stop_requested()) return;
@@ -157,6 +152,8 @@ void Mirror::watch(const std::stop_token& stop) {
                         answer ? "it is slow" : answer.error().message));
     }
     if (!std::exchange(was_well, is_well) && is_well) warn_("the bucket answers again");
+    // It may have come back in an earlier state.
+    const bool is_back = std::exchange(was_down, !answer) && answer;
 
     std::unique_lock lock(mutex_);
     for (auto& [name, folder] : folders_) {
@@ -166,7 +163,7 @@ void Mirror::watch(const std::stop_token& stop) {
       lock.lock();
       const bool has_rested =
           folder.rested <= clock_.now() && std::exchange(folder.awaits_rest, false);
-      schedule(folder, is_wiped || has_rested ? asked : Instant::max());
+      schedule(folder, is_back || is_wiped || has_rested ? asked : Instant::max());
     }
     never.wait_for(lock, stop, times_.round, [] { return false; });
   }

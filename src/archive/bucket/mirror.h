@@ -77,6 +77,9 @@ class Mirror {
   Result<std::vector<io::FileInfo>> find_lost(Folder& folder, const Listing& there);
   Result<> restore(Folder& folder, const io::FileInfo& file);
   Result<std::unique_ptr<io::Disk>> make(const Folder& folder);
+  Result<> mark_unknown(const Folder& folder);
+  [[nodiscard]] std::string coming_back(const Folder& folder) const;
+  [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool has(const Folder& folder, const std::string& file) const;
 
   Bucket& bucket_;

@@ -5,9 +5,9 @@
 #include <atomic>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
-#include <boost/property_tree/ini_parser.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <fstream>
+#include <iomanip>
 #include <map>
 #include <regex>
 #include <thread>
@@ -32,32 +32,48 @@ struct Credentials {
   std::string token;
 };
 
-// The file is read for each request, so it can be replaced while the archive runs.
-Result<Credentials> read_credentials(const std::filesystem::path& file) try {
-  tree::ptree profile;
-  if (!file.empty()) {
-    std::ifstream stream(file);
-    if (!stream) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
-    if (std::error_code unseen; file_size(file, unseen) > 64'000)
-      return fail("{} must be a file of at most 64 kB", file.string());
-    const std::string text = (std::ostringstream() << stream.rdbuf()).str();
-    std::istringstream lines(boost::erase_first_copy(text, "\xEF\xBB\xBF"));
-    tree::read_ini(lines, profile);
-    profile = tree::ptree(profile.get_child("default", profile));
+// The lines of NAME = VALUE that are in no section or in [default], with the names in capitals.
+Result<std::map<std::string, std::string>> read_profile(const std::filesystem::path& file) {
+  std::ifstream lines(file);
+  if (!lines) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+  if (std::error_code unseen; file_size(file, unseen) > 64'000)
+    return fail("{} must be a file of at most 64 kB", file.string());
+  std::map<std::string, std::string> profile;
+  bool is_default = true;
+  for (std::string line; std::getline(lines, line);) {
+    boost::erase_first(line, "\xEF\xBB\xBF");
+    boost::trim(line);
+    if (line.starts_with('[')) is_default = line.starts_with("[default]");
+    const std::size_t equals = line.find('=');
+    if (is_default && equals != std::string::npos)
+      profile[boost::to_upper_copy(boost::trim_copy(line.substr(0, equals)))] =
+          line.substr(equals + 1);
   }
-  const auto value = [&](const std::string& name) -> std::string {
-    if (!file.empty()) return profile.get(name, "");
-    const char* set = std::getenv(boost::to_upper_copy(name).c_str());
-    return set != nullptr ? set : "";
+  return profile;
+}
+
+// The file is read for each request, so it can be replaced while the archive runs.
+Result<Credentials> read_credentials(const std::filesystem::path& file) {
+  std::map<std::string, std::string> profile;
+  if (!file.empty()) profile = TRY(read_profile(file));
+  const auto value = [&](const char* name) {
+    const char* set = file.empty() ? std::getenv(name) : profile[name].c_str();
+    std::istringstream text(set != nullptr ? set : "");
+    std::string word;
+    (text >> std::ws) >> std::quoted(word, text.peek() == '\'' ? '\'' : '"');
+    return word;
   };
-  Credentials found{value("aws_access_key_id"), value("aws_secret_access_key"),
-                    value("aws_session_token")};
+  Credentials found{value("AWS_ACCESS_KEY_ID"), value("AWS_SECRET_ACCESS_KEY"),
+                    value("AWS_SESSION_TOKEN")};
   if (!found.id.empty() && !found.secret.empty()) return found;
   if (file.empty()) return fail("name a file, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   return fail("{} needs aws_access_key_id and aws_secret_access_key under [default]",
               file.string());
-} catch (const tree::ini_parser_error& error) {
-  return fail("{}:{}: {}", file.string(), error.line(), error.message());
+}
+
+// A store may take a backslash for a slash, and so file one customer's robot under another.
+std::string without_backslashes(const std::string& key) {
+  return boost::replace_all_copy(key, "\\", "%5C");
 }
 
 // Empty if it is no XML.
@@ -104,10 +120,7 @@ class S3Bucket final : public Bucket {
     return ask({"HEAD", path_of(key)});
   }
   Result<std::optional<Object>> get(const std::string& key) override {
-    std::optional<Object> object = TRY(ask({"GET", path_of(key)}));
-    if (object && !object->sha256.empty() && object->sha256 != retention::sha256_of(object->bytes))
-      return fail("{} does not read back with its checksum", key);
-    return object;
+    return ask({"GET", path_of(key)});
   }
   Result<std::string> read(const std::string& key, std::uint64_t offset,
                            std::size_t bytes) override {
@@ -118,9 +131,9 @@ class S3Bucket final : public Bucket {
   }
 
   Result<Listing> list(const std::string& folder) override {
-    const std::string prefix = settings_.prefix + folder;
+    const std::string prefix = settings_.prefix + without_backslashes(folder);
     Listing listing;
-    std::multimap<std::string, io::FileInfo, std::greater<>> by_time;
+    std::multimap<std::string, io::FileInfo, std::greater<>> by_day;
     for (std::string token;;) {
       // A signature needs the parameters in this order.
       const std::string query =
@@ -133,9 +146,10 @@ class S3Bucket final : public Bucket {
       for (const auto& [kind, entry] : *page) {
         std::string name = entry.get(kind == "Contents" ? "Key" : "Prefix", "");
         if (name.size() <= prefix.size() || !name.starts_with(prefix)) continue;
-        name.erase(0, prefix.size());
+        name = boost::replace_all_copy(name.substr(prefix.size()), "%5C", "\\");
         if (kind == "Contents") {
-          by_time.insert({entry.get("LastModified", ""), {name, entry.get("Size", 0UL)}});
+          by_day.insert(
+              {entry.get("LastModified", "").substr(0, 10) + name, {name, entry.get("Size", 0UL)}});
         } else {
           listing.folders.push_back(name.substr(0, name.size() - 1));
         }
@@ -144,7 +158,7 @@ class S3Bucket final : public Bucket {
       if (std::exchange(token, page->get("NextContinuationToken", "")) == token || token.empty())
         return fail("its listing breaks off");
     }
-    for (const auto& [time, file] : by_time) listing.files.push_back(file);
+    for (const auto& [day, file] : by_day) listing.files.push_back(file);
     return listing;
   }
 
@@ -166,7 +180,8 @@ class S3Bucket final : public Bucket {
   };
 
   [[nodiscard]] std::string path_of(const std::string& key) const {
-    return "/" + boost::replace_all_copy(url_escaped(settings_.prefix + key), "%2F", "/");
+    return "/" + boost::replace_all_copy(url_escaped(settings_.prefix + without_backslashes(key)),
+                                         "%2F", "/");
   }
 
   Result<std::optional<Object>> ask(const Call& call) {
@@ -238,9 +253,14 @@ class S3Bucket final : public Bucket {
           return bytes.size() <= retention::kMaxSegmentBytes ? size : 0;
         });
 
-    if (const CURLcode code = curl_easy_perform(curl.get()); code != CURLE_OK) {
-      return fail(
-          "{}", code == CURLE_WRITE_ERROR ? "its answer is over 64 MiB" : curl_easy_strerror(code));
+    std::array<char, CURL_ERROR_SIZE> words{};
+    set(CURLOPT_ERRORBUFFER, words.data());
+    const CURLcode code = curl_easy_perform(curl.get());
+    set(CURLOPT_ERRORBUFFER, nullptr);
+    if (code == CURLE_WRITE_ERROR) return fail("its answer is over 64 MiB");
+    if (const std::string_view detail = words.data(); code != CURLE_OK) {
+      // With the time that it took, no two warnings would be alike.
+      return fail("{} ({})", curl_easy_strerror(code), detail.substr(0, detail.find(" after ")));
     }
     curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &answer.status);
     if (curl_header* noted = nullptr;

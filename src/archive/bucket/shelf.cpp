@@ -7,6 +7,13 @@
 #include "log/images/clips.h"
 
 namespace leash::archive {
+namespace {
+
+bool has_changed(const Object& object) {
+  return !object.sha256.empty() && object.sha256 != retention::sha256_of(object.bytes);
+}
+
+}  // namespace
 
 std::string second_name(const std::string& name, const std::string& sha256) {
   const std::string digest = digest_of(sha256);
@@ -59,18 +66,24 @@ Result<std::string> Shelf::fetch(const io::FileInfo& file) {
   std::optional<Object> object = TRY(bucket_.get(folder_ + file.name));
   if (!object || object->bytes.size() != file.bytes)
     return fail("it does not give {} as it lists it", file.name);
+  if (has_changed(*object)) return fail("{} does not read back with its checksum", file.name);
   return std::move(object->bytes);
 }
 
 Result<log::Manifest> Shelf::manifest() {
-  return log::Manifest::parse(
-      TRY(bucket_.get(folder_ + log::kManifestName)).value_or(Object()).bytes);
+  const Object object = TRY(bucket_.get(folder_ + log::kManifestName)).value_or(Object());
+  has_damaged_manifest_ = has_changed(object);
+  return log::Manifest::parse(has_damaged_manifest_ ? "" : object.bytes);
 }
 
-Result<> Shelf::add_to_manifest(io::Disk& disk, std::span<const log::Segment> kept) {
-  if (kept.empty()) return {};
+Result<bool> Shelf::add_to_manifest(io::Disk& disk, std::span<const log::Segment> kept) {
+  if (kept.empty()) return true;
   const log::Manifest own = TRY(log::Manifest::read(disk));
   log::Manifest its = TRY(manifest());
+  const std::uint64_t before = kept.back().number - 1;
+  const bool goes_on = before == 0 || std::ranges::any_of(its.entries(), [&](const auto& entry) {
+                         return entry.first <= before && before <= entry.last;
+                       });
   bool has_news = false;
   for (auto segment = kept.begin(); segment != kept.end(); ++segment) {
     const bool is_inner = segment != kept.begin() && segment + 1 != kept.end() &&
@@ -85,7 +98,8 @@ Result<> Shelf::add_to_manifest(io::Disk& disk, std::span<const log::Segment> ke
       has_news |= its.add(disk, *segment, is_open || entry.last == segment->number);
     }
   }
-  return has_news ? bucket_.put(folder_ + log::kManifestName, its.text()) : Result<>();
+  if (has_news) TRY(bucket_.put(folder_ + log::kManifestName, its.text()));
+  return goes_on;
 }
 
 Result<> store(io::Disk& disk, const std::string& name, std::string_view bytes) {

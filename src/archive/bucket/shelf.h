@@ -32,16 +32,21 @@ class Shelf {
   // If that differs it stays, and the file goes beside it as a second copy.
   Result<std::string> keep(io::Disk& disk, const std::string& name,
                            const std::optional<Object>& there);
+  // Fails if the bytes have changed since they were kept.
   Result<std::string> fetch(const io::FileInfo& file);
 
-  // It lists only what has reached the bucket, so it is not a copy of the disk's.
+  // It lists only what has reached the bucket, so it is not a copy of the disk's. One that
+  // has changed since it was written counts as empty.
   Result<log::Manifest> manifest();
-  // Adds those of `kept` that the disk's manifest lists. One thread at a time may call it.
-  Result<> add_to_manifest(io::Disk& disk, std::span<const log::Segment> kept);
+  [[nodiscard]] bool has_damaged_manifest() const { return has_damaged_manifest_; }
+  // Adds those of `kept` that the disk's manifest lists. One thread at a time may call it. False
+  // if it did not list the segment before the last of them.
+  Result<bool> add_to_manifest(io::Disk& disk, std::span<const log::Segment> kept);
 
  private:
   Bucket& bucket_;
   const std::string folder_;
+  bool has_damaged_manifest_ = false;
 };
 
 // The file gets its name only once it is whole and durable.

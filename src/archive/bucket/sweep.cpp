@@ -7,6 +7,7 @@
 #include "archive/bucket/mirror.h"
 #include "base/try.h"
 #include "io/disk/posix_disk.h"
+#include "log/images/clips.h"
 #include "log/read/history.h"
 
 namespace leash::archive {
@@ -33,11 +34,40 @@ bool is_among(const Sizes& files, const io::FileInfo& file) {
                      [&](const auto& other) { return other.second == file.bytes; });
 }
 
+// Leaves the segments that follow a held one of their boot, and those boots' clips. A backup has
+// such holes once its robot has sent the newest.
+void keep_only_holes(std::vector<io::FileInfo>& lost, const std::vector<io::FileInfo>& held) {
+  std::map<BootId, std::set<std::uint64_t>> numbers;
+  for (const io::FileInfo& file : held) {
+    if (const auto segment = log::parse_segment(file))
+      numbers[segment->boot].insert(segment->number);
+  }
+  std::set<BootId> boots;
+  std::erase_if(lost, [&](const io::FileInfo& file) {
+    const std::optional<log::Segment> segment = log::parse_segment(file);
+    if (!segment) return false;
+    const std::set<std::uint64_t>& its = numbers[segment->boot];
+    if (its.empty() || segment->number < *its.begin() || its.contains(segment->number)) return true;
+    boots.insert(segment->boot);
+    return false;
+  });
+  std::erase_if(lost, [&](const io::FileInfo& file) {
+    return !log::parse_segment(file) &&
+           !boots.contains(log::parse_clip(file).value_or(log::ClipFile()).boot);
+  });
+}
+
 }  // namespace
 
 Result<> Mirror::sweep(Folder& folder) {
   Listing there = TRY(Shelf(bucket_, folder.name).list());
   if (std::ranges::count(folder.name, '/') < kFolderDepth) {
+    // So a robot whose own listing fails is still missed.
+    for (const std::string& name : there.folders) {
+      Folder& inner = folder_of(folder.name + name + "/");
+      const std::lock_guard writing(inner.writing);
+      if (!has(inner, ".")) TRY(mark_unknown(inner));
+    }
     std::error_code unseen;
     for (std::filesystem::directory_iterator entry(path_ / folder.name, unseen), end; entry != end;
          entry.increment(unseen)) {
@@ -53,14 +83,15 @@ Result<> Mirror::sweep(Folder& folder) {
   }
   if (folder.name.empty()) return {};
 
-  // Every folder is marked before any is filled, so that none passes for whole meanwhile.
-  const bool is_marked = has(folder, log::kRestoringName);
+  // Every folder is listed before any is filled, so that no robot has to send its files again.
+  const bool was_listed = has(folder, kRestoredName) || !coming_back(folder).empty();
   const std::vector<io::FileInfo> lost = TRY(find_lost(folder, there));
   Result<> outcome = has(folder, ".") ? send_lacking(folder, there) : Result<>();
   const Instant turn_ends = clock_.now() + kSweepTurn;
   for (const io::FileInfo& file : lost) {
-    if (!is_marked || clock_.now() > turn_ends) break;
+    if (!was_listed || clock_.now() > turn_ends) break;
     if (const Result<> restored = restore(folder, file); !restored) outcome = restored;
+    if (!has_room()) break;  // So each robot gets one file at least.
   }
   return outcome;
 }
@@ -74,7 +105,9 @@ Result<> Mirror::keep(Folder& folder, const Confirmed& file) {
     return fail("{} has changed on the archive's disk", file.name);
   const auto segment = log::parse_segment({file.name, TRY(disk->size_of(file.name)).value_or(0)});
   const std::lock_guard listing(folder.listing);
-  return segment ? shelf.add_to_manifest(*disk, {&*segment, 1}) : Result<>();
+  // A gap may mean that the store was put back to an earlier state.
+  if (segment && !TRY(shelf.add_to_manifest(*disk, {&*segment, 1}))) sweep_soon(folder.name);
+  return {};
 }
 
 // Oldest first, so that readers see a gap until it is done. One bad file holds up no other.
@@ -105,15 +138,18 @@ Result<> Mirror::send_lacking(Folder& folder, const Listing& there) {
   std::vector<log::Segment> history = TRY(log::list_history(*disk));
   std::erase_if(history, [&](const log::Segment& one) { return !kept.contains(one.name); });
   const std::lock_guard listing(folder.listing);
-  return shelf.add_to_manifest(*disk, history).and_then([&] { return outcome; });
+  return shelf.add_to_manifest(*disk, history).and_then([&](bool) { return outcome; });
 }
 
 // Files that an operator has deleted to free room are not lost. The folder shows the difference: it
-// still has kRestoredName, and its manifest lists all that the bucket's does.
+// still has kRestoredName, its manifest lists all that the bucket's does, and no boot has a hole.
 Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listing& there) {
   std::vector<io::FileInfo> lost;
-  log::Manifest manifest =
-      there.files.empty() ? log::Manifest() : TRY(Shelf(bucket_, folder.name).manifest());
+  Shelf shelf(bucket_, folder.name);
+  log::Manifest manifest = there.files.empty() ? log::Manifest() : TRY(shelf.manifest());
+  if (shelf.has_damaged_manifest())
+    warn_(
+        fmt::format("the bucket's manifest of /{} is damaged, and will be made anew", folder.name));
   const std::lock_guard writing(folder.writing);
   folder.was_restored = has(folder, kRestoredName);
   if (there.files.empty() && !has(folder, ".")) return lost;
@@ -122,19 +158,28 @@ Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listin
   const bool lists_more = std::ranges::any_of(manifest.entries(), [&](const auto& entry) {
     return !own.lists({"", entry.first, entry.boot}) || !own.lists({"", entry.last, entry.boot});
   });
-  if (folder.was_restored && !lists_more && !has(folder, log::kRestoringName)) return lost;
-
   const std::vector<io::FileInfo> files = TRY(disk->list());
   std::ranges::copy_if(there.files, std::back_inserter(lost),
                        [held = sizes_of(files)](const auto& one) { return !is_among(held, one); });
+  const bool is_whole = folder.was_restored && !lists_more && !has(folder, log::kRestoringName);
+  if (is_whole) keep_only_holes(lost, files);
+  const bool has_log = std::ranges::any_of(files, is_log_file);
+  if (!lost.empty() && has_log && !has_room()) {
+    warn_(
+        fmt::format("the disk is too full, so {} files of /{} stay in the bucket alone; to restore "
+                    "them, make room and delete its {}",
+                    std::exchange(lost, {}).size(), folder.name, kRestoredName));
+  }
+  if (is_whole) return lost;
+
   if (lost.empty() && !lists_more) {
-    if (!folder.was_restored && std::ranges::any_of(files, is_log_file)) {
+    if (!folder.was_restored && has_log) {
       TRY(disk->create(kRestoredName));
       folder.was_restored = true;
     }
     return disk->remove(log::kRestoringName).map([&] { return lost; });
   }
-  if (read_coming_back(*disk).empty())
+  if (coming_back(folder).empty())
     warn_(fmt::format("restores {} files of /{} from the bucket", lost.size(), folder.name));
   TRY(store(*disk, log::kRestoringName, list_as_coming_back(lost)));
   sweep_soon(folder.name);
@@ -144,15 +189,9 @@ Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listin
 }
 
 Result<> Mirror::restore(Folder& folder, const io::FileInfo& file) {
-  std::error_code unseen;
-  if (const auto room = space(path_, unseen); room.available < room.capacity / kDiskParts)
-    return fail(
-        "the archive's disk is too full to restore more. Make room, or to do without the rest, "
-        "rename {} to {}",
-        log::kRestoringName, kRestoredName);
+  const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(path_ / folder.name));
   const std::string bytes = TRY(Shelf(bucket_, folder.name).fetch(file));
   const std::lock_guard writing(folder.writing);
-  const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(path_ / folder.name));
   const std::optional<std::uint64_t> held = TRY(disk->size_of(file.name));
   if (held == file.bytes) return {};
   return store(*disk, held ? second_name(file.name, retention::sha256_of(bytes)) : file.name,
@@ -166,6 +205,23 @@ Result<std::unique_ptr<io::Disk>> Mirror::make(const Folder& folder) {
     TRY(io::make_disk(path_ / folder.name));
   }
   return io::open_disk(path_ / folder.name);
+}
+
+// With `writing` held. Until the bucket answers, nobody knows whether the robot has older records.
+Result<> Mirror::mark_unknown(const Folder& folder) {
+  return make(folder).and_then(
+      [](const auto& disk) { return store(*disk, log::kRestoringName, ""); });
+}
+
+std::string Mirror::coming_back(const Folder& folder) const {
+  const auto disk = io::open_disk(path_ / folder.name);
+  return disk ? read_coming_back(**disk) : "";
+}
+
+bool Mirror::has_room() const {
+  std::error_code unseen;
+  const std::filesystem::space_info room = space(path_, unseen);
+  return room.available >= room.capacity / kDiskParts;
 }
 
 bool Mirror::has(const Folder& folder, const std::string& file) const {

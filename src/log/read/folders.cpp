@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 
 bool shows_a_log(const std::string& name) {
   return parse_segment({name}) || name.ends_with(kClipExtension) || name == kIncomingClip ||
-         name == kManifestName || name == kMarkName;
+         name == kManifestName || name == kMarkName || name == kRestoringName;
 }
 
 bool is_on_its_way(const std::string& name) {

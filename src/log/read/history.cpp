@@ -335,9 +335,11 @@ Result<std::vector<Segment>> list_history(io::Disk& disk) {
 std::optional<Damage> find_total_loss(io::Disk& disk) {
   // Each is written only after a segment, so these are looked for first.
   const auto has = [&](const char* name) { return disk.size_of(name).value_or(std::nullopt); };
-  if (!has(kManifestName) && !has(kMarkName)) return std::nullopt;
+  if (!has(kManifestName) && !has(kMarkName) && !has(kRestoringName)) return std::nullopt;
   const Result<std::vector<Segment>> segments = list_segments(disk);
   if (!segments || !segments->empty()) return std::nullopt;
+  if (has(kRestoringName))
+    return Damage{"this folder", "its logs have yet to come from the bucket", true};
   return Damage{"this folder",
                 "it has none of its segments left; if that was meant, delete the folder", true};
 }

@@ -166,12 +166,38 @@ def test_a_span_is_fetched_with_only_the_buckets_table_and_the_environment(make_
                          (fetch("none", **keys | {"AWS_SECRET_ACCESS_KEY": "wrong"}), "403")]:
         assert refused.returncode == 2 and why in refused.stderr
     assert not (site.folder / "none").exists()
+    assert fetch("half", "robot-1", "robot-9", **keys).returncode == 2
+    assert [site.leash("log", "verify", one).returncode for one in ("span", "half")] == [0, 1]
+
+    site.write("bucket.toml", fleet.store.table)
+    site.write("credentials", f"\ufeffAWS_ACCESS_KEY_ID='{KEY}'\r\n[default]\r\n"
+                              f'aws_secret_access_key = "{SECRET}"  # Ours.\r\n'
+                              "[other]\r\naws_secret_access_key = wrong\r\n")
+    assert fetch("whole").returncode == 0
+
+
+def test_a_restore_ends_with_the_newest_files_if_the_disk_is_smaller_than_the_bucket(make_site):
+    install_store()
+    isolate(mounts=True)
+    site = make_site()
+    store, folder = Store(site), site.folder / "archive"
+    names = [f"{number:010}-00000000000000aa.leashlog" for number in range(1, 61)]
+    for name in names:
+        need(store.ask("PUT", f"/yard/robot-1/{name}", "x" * 100_000) == 200, "the store refuses")
+    folder.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=4m", "small", folder)
+    archive = site.archive(store.table)
+    assert wait_for(lambda: (folder / "robot-1/bucket.restored").exists(), 60)
+    held = sorted(path.name for path in folder.glob("robot-1/*.leashlog"))
+    assert 30 < len(held) < 41 and held == names[-len(held):]
+    assert wait_for(lambda: "stay in the bucket alone" in archive.said(), 10)
+    run("umount", "--lazy", folder)
 
 
 def test_odd_names_and_long_listings_come_back_as_they_went(site):
     install_store()
     store = Store(site)
-    folder = site.folder / "archive/leeds/a b+c&d=é%2F<"
+    folder = site.folder / "archive/leeds/a b+c&d=é%2F<\\..\\x"
     folder.mkdir(parents=True)
     for number in range(1, 1011):  # A listing's page has 1,000.
         (folder / f"{number:010}-00000000000000aa-1893456000.leashclip").write_text(str(number))
@@ -186,7 +212,7 @@ def test_odd_names_and_long_listings_come_back_as_they_went(site):
 
     last = max(written)[1]
     assert wait_for(lambda: store.ask(
-        "GET", f"/yard/leeds/a%20b%2Bc%26d%3D%C3%A9%252F%3C/{last}") == 200, 120)
+        "GET", f"/yard/leeds/a%20b%2Bc%26d%3D%C3%A9%252F%3C%255C..%255Cx/{last}") == 200, 120)
     assert fetched() == written
     archive.kill()
     site.write("archive.toml",
