@@ -253,9 +253,11 @@ TEST_F(Bucketed, WhatARobotSendsWhileDiskAndBucketAreBothGoneHidesNothing) {
 }
 
 TEST_F(Bucketed, AFolderThatIsWipedUnderItComesBackThoughNoRobotCalls) {
+  config.keyring.site.name = "leeds";
   archive_all();
   std::filesystem::rename(config.folder, scratch.path() / "gone");
-  EXPECT_TRUE(comes_true([&] { return is_restored(); }));
+  ASSERT_TRUE(comes_true([&] { return is_restored(); }));
+  EXPECT_EQ(log::site_of(*io::open_disk(folder).value(), "picker"), "leeds");
   EXPECT_TRUE(has_back(1) && has_back(4));
 }
 

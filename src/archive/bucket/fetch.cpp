@@ -158,6 +158,7 @@ Result<std::vector<io::FileInfo>> fetch_log(Bucket& bucket, const BucketLog& log
   }
   threads.join();
   TRY(outcome);
+  TRY(shelf.fetch_site(*disk));
   if (shelf.has_damaged_manifest())
     return fail("its files are here, but the bucket's manifest is damaged, so some may be missing");
 

@@ -5,6 +5,7 @@
 #include "archive/intake.h"
 #include "base/try.h"
 #include "log/images/clips.h"
+#include "log/read/folders.h"
 
 namespace leash::archive {
 namespace {
@@ -70,6 +71,13 @@ Result<std::string> Shelf::fetch(const io::FileInfo& file) {
   return std::move(object->bytes);
 }
 
+Result<> Shelf::fetch_site(io::Disk& disk) {
+  if (TRY(disk.size_of(log::kSiteName))) return {};
+  const std::optional<Object> note = TRY(bucket_.get(folder_ + log::kSiteName));
+  if (note && !has_changed(*note)) disk.jot(log::kSiteName, note->bytes);
+  return {};
+}
+
 Result<log::Manifest> Shelf::manifest() {
   const Object object = TRY(bucket_.get(folder_ + log::kManifestName)).value_or(Object());
   has_damaged_manifest_ = has_changed(object);
@@ -80,6 +88,8 @@ Result<bool> Shelf::add_to_manifest(io::Disk& disk, std::span<const log::Segment
   if (kept.empty()) return true;
   const log::Manifest own = TRY(log::Manifest::read(disk));
   log::Manifest its = TRY(manifest());
+  if (const auto site = disk.read(log::kSiteName, 0, 256); site && its.entries().empty())
+    TRY(bucket_.put(folder_ + log::kSiteName, *site));
   const std::uint64_t before = kept.back().number - 1;
   const bool goes_on = before == 0 || std::ranges::any_of(its.entries(), [&](const auto& entry) {
                          return entry.first <= before && before <= entry.last;

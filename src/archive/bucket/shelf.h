@@ -35,6 +35,9 @@ class Shelf {
   // Fails if the bytes have changed since they were kept.
   Result<std::string> fetch(const io::FileInfo& file);
 
+  // Gives the disk the note of the robot's site, if it has none.
+  Result<> fetch_site(io::Disk& disk);
+
   // It lists only what has reached the bucket, so it is not a copy of the disk's. One that
   // has changed since it was written counts as empty.
   Result<log::Manifest> manifest();

@@ -87,6 +87,11 @@ Result<> Mirror::sweep(Folder& folder) {
   const bool was_listed = has(folder, kRestoredName) || !coming_back(folder).empty();
   const std::vector<io::FileInfo> lost = TRY(find_lost(folder, there));
   Result<> outcome = has(folder, ".") ? send_lacking(folder, there) : Result<>();
+  if (!lost.empty()) {
+    sweep_soon(folder.name);
+    const std::unique_ptr<io::Disk> disk = TRY(io::open_disk(path_ / folder.name));
+    TRY(Shelf(bucket_, folder.name).fetch_site(*disk));
+  }
   const Instant turn_ends = clock_.now() + kSweepTurn;
   for (const io::FileInfo& file : lost) {
     if (!was_listed || clock_.now() > turn_ends) break;
