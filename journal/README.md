@@ -132,6 +132,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Recording incidents](incidents.md) | current |
 | [The archive](archive.md) | current |
 | [The archive takes the open segment too](archive-open-segment.md) | current |
+| [The archive's bucket](archive-bucket.md) | current |
 | [The log's files](log.md) | current |
 | [What a log cannot see of itself](log-gaps.md) | current, but the reader's guesses are replaced by [log-verdicts.md](log-verdicts.md) |
 
