@@ -52,7 +52,7 @@ void ClipThread::record(std::vector<Quota> quotas) {
 
 std::vector<wire::Recording> ClipThread::recordings() const {
   const std::lock_guard lock(inbox_->mutex);
-  return inbox_->recordings;
+  return inbox_->recordings.empty() ? std::vector<wire::Recording>(1) : inbox_->recordings;
 }
 
 void ClipThread::run(Clipper clipper, Inbox& inbox, LooseThread::Tether& tether) {

@@ -27,7 +27,7 @@ class ClipThread {
   // As in Clipper.
   void record(std::vector<Quota> quotas);
   void set_wanted_from(std::uint64_t number) { inbox_->wanted_from = number; }
-  [[nodiscard]] std::vector<wire::Recording> recordings() const;
+  [[nodiscard]] std::vector<wire::Recording> recordings() const;  // As in wire::Telemetry.
   // The incidents that the budget has left without a clip, or without the whole of one.
   [[nodiscard]] std::uint32_t refused() const { return inbox_->refused; }
   // Has the clip that is under way written as far as it has come. Nothing is kept after that.

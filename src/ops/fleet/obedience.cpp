@@ -67,9 +67,15 @@ void count_recorder(const RobotState& robot, InForce& one) {
   const auto own = std::ranges::find(telemetry.recordings(),
                                      static_cast<std::uint64_t>(orders::id_of(*one.order)),
                                      &wire::Recording::order);
-  if (own == telemetry.recordings().end()) return one.others.push_back(as_text(robot.name()));
+  if (telemetry.recordings().empty()) return one.others.push_back(as_text(robot.name()));
   ++one.obeying;
   Recorders& all = one.recorders;
+  // Telemetry comes up to a second after the robot has taken the order, or entered its area.
+  if (own == telemetry.recordings().end()) {
+    all.mb_left += one.order->record_mb();
+    all.longest_s = INFINITY;
+    return;
+  }
   if (own->bytes_left() == 0) return void(++all.ended);
   const auto left = static_cast<double>(own->bytes_left());
   all.waiting += own->waits() ? 1 : 0;

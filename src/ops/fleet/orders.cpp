@@ -25,7 +25,7 @@ bool has_ended(const InForce& one) { return one.obeying > 0 && one.recorders.end
 std::string recording_in_words(const InForce& one) {
   if (has_ended(one)) return "Those have spent their budgets, so their recording has ENDED.";
   const Recorders& all = one.recorders;
-  std::string words = fmt::format("{:.0f} MB are left", std::ceil(all.mb_left));
+  std::string words = fmt::format("Up to {:.0f} MB are left", std::ceil(all.mb_left));
   if (std::isfinite(all.longest_s))
     words += fmt::format(", so it ends after about {} more of work", rough_time(all.longest_s));
   if (all.ended > 0) words += fmt::format(". It has ended on {}", counted(all.ended, "robot"));

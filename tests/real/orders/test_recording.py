@@ -23,12 +23,13 @@ def test_chosen_robots_record_up_to_the_budget_and_status_says_when_that_ends(si
     archive = site.archive()
     chosen = site.robot("", LARGE, log=archive.line + "\narchive_kb_s = 5000")
     no_clips, other = site.robot(), site.robot(log="keep_days = 1")
-    other.drives()
+    other.drives(1)
     assert desk.run("record", "0", "--all", "--why", "x").returncode == 2
     given = desk("record", "6", "--robots", "robot-[12]", "--why", "new shelves")
     assert given.items() >= {"verb": "record", "mb": 6}.items() and "m_s" not in given
+    first_word = wait_for(lambda: (one := order_in_status(site)).get("not_obeying") and one, 30)
+    assert first_word["not_obeying_robots"] == ["robot-2"]
     assert wait_for(lambda: "6 MB are left" in order_in_status(site).get("words", ""), 30)
-    assert order_in_status(site)["not_obeying_robots"] == ["robot-2"]
     assert no_clips.drives() and chosen.do("robot.restraints()") == []
     assert bytes_of_clips(chosen.log) == 0, "a parked robot spends nothing"
 
@@ -44,3 +45,12 @@ def test_chosen_robots_record_up_to_the_budget_and_status_says_when_that_ends(si
     listed = site.leash("log", "clips", archive.folder).stdout
     assert f"recording: {given['id']} by night-shift: new shelves" in listed
     assert "cut short" not in listed
+
+
+def test_status_tells_of_an_incident_that_the_budget_left_without_a_clip(site):
+    serve(site)
+    robot = site.robot(setup=LARGE, log="keep_days = 1\nclips_gb_a_day = 0.001").drives()
+    robot.do("robot.mark('first')")
+    assert wait_for(lambda: bytes_of_clips(robot.log) > 300_000, 30)
+    robot.do("robot.mark('second')")
+    assert wait_for(lambda: "lacks 1 clip" in site.status().stdout, 30)
