@@ -130,6 +130,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Log the commands before they are given](write-ahead-schedule.md) | current |
 | [One archive for 20,000 robots](archive-intake.md) | current |
 | [Recording incidents](incidents.md) | current |
+| [Recordings, episodes and questions over many logs](recordings-and-episodes.md) | current |
 | [The archive](archive.md) | current |
 | [The archive takes the open segment too](archive-open-segment.md) | current |
 | [The archive's bucket](archive-bucket.md) | current |
