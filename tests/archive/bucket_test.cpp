@@ -404,6 +404,16 @@ TEST_F(BucketFetch, AHoleInABootIsFilledAndItsPrunedStartIsNot) {
   EXPECT_FALSE(exists(name(1)));
 }
 
+TEST_F(BucketFetch, TheSegmentThatWasOpenInABackupComesBackWhole) {
+  const auto sealed = folder / log::segment_name(4, BootId{1});
+  const auto open = folder / log::segment_name(4, BootId{1}, log::kOpenVariant);
+  rename(sealed, open);
+  resize_file(open, file_size(open) / 2);
+  start();
+  EXPECT_TRUE(comes_true([&] { return exists(sealed); }));
+  EXPECT_TRUE(findings_in(folder).damage.empty());
+}
+
 TEST(BucketConfig, RefusesWhatWouldReachNoBucket) {
   const log::rig::ScratchFolder scratch;
   const auto disk = io::make_disk(scratch.path()).value();

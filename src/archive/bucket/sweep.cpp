@@ -38,16 +38,22 @@ bool is_among(const Sizes& files, const io::FileInfo& file) {
 // such holes once its robot has sent the newest.
 void keep_only_holes(std::vector<io::FileInfo>& lost, const std::vector<io::FileInfo>& held) {
   std::map<BootId, std::set<std::uint64_t>> numbers;
+  std::set<std::pair<BootId, std::uint64_t>> sealed;  // An open copy is only a segment's start.
   for (const io::FileInfo& file : held) {
-    if (const auto segment = log::parse_segment(file))
-      numbers[segment->boot].insert(segment->number);
+    const std::optional<log::Segment> segment = log::parse_segment(file);
+    if (!segment) continue;
+    numbers[segment->boot].insert(segment->number);
+    if (!log::is_open_copy(file.name)) sealed.emplace(segment->boot, segment->number);
   }
   std::set<BootId> boots;
   std::erase_if(lost, [&](const io::FileInfo& file) {
     const std::optional<log::Segment> segment = log::parse_segment(file);
     if (!segment) return false;
     const std::set<std::uint64_t>& its = numbers[segment->boot];
-    if (its.empty() || segment->number < *its.begin() || its.contains(segment->number)) return true;
+    if (its.empty() || segment->number < *its.begin()) return true;
+    if (its.contains(segment->number) &&
+        (log::is_open_copy(file.name) || sealed.contains({segment->boot, segment->number})))
+      return true;
     boots.insert(segment->boot);
     return false;
   });
