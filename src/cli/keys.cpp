@@ -52,7 +52,8 @@ void add_keys(CLI::App& app) {
   command->add_option("--role", arguments->role, "Default: that of the node's last key")
       ->check(CLI::IsMember({"robot", "server", "pool", "operator"}));
   command->add_option("--weight", arguments->weight,
-                      "A robot's share of a short pool. Default: that of its last key, or 1");
+                      "A robot's share of a short pool. Default: that of its last key, or 1, or "
+                      "what keeps a customer's plan");
   command->add_option("--out", arguments->out, "The key's file, or a folder for NAME.key");
   CLI::Option* some =
       command->add_option("--site", arguments->sites,

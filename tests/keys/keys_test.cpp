@@ -71,6 +71,31 @@ TEST_F(KeysCommand, ANewKeyKeepsTheRoleAndWeightOfTheLast) {
   EXPECT_THAT(keys("list"), HasSubstr("older keys are not revoked"));
 }
 
+TEST_F(KeysCommand, RobotsThatJoinACustomerKeepItsPlanUnlessAWeightIsGiven) {
+  const auto estate = [&](const std::string& command, const std::string& rest) {
+    return test::run(fmt::format("keys {} {} {}", command, path("estate.toml"), rest));
+  };
+  const auto add = [&](const std::string& rest) {
+    return estate("issue", rest + " --role robot --out " + path(""));
+  };
+  estate("estate", "--hub 127.0.0.1:9");
+  for (const std::string site : {"c1", "c2"}) estate("customer", site + " a --out " + path(""));
+  EXPECT_THAT(add("c1/b c2/b c2/c c2/d"), HasSubstr("The plan of c2 has not grown"));
+  EXPECT_EQ(claim("c1/b").identity.weight, 0.5);
+  EXPECT_EQ(claim("c2/b").identity.weight, 0.25);
+  add("c1/c c1/d c1/e c1/b");
+  EXPECT_EQ(claim("c1/e").identity.weight, 0.2);
+  EXPECT_EQ(claim("c1/b").identity.weight, 0.5);
+  add("c1/f --weight 1");
+  EXPECT_EQ(claim("c1/f").identity.weight, 1);
+
+  estate("customer", "c3 a b --out " + path(""));
+  io::Keyring revoked = io::read_keyring(path("estate.toml")).value();
+  io::revoke_all_keys(revoked.nodes.at("c3/a"), 0);
+  ASSERT_TRUE(io::write_keyring(path("estate.toml"), revoked));
+  EXPECT_THAT(add("c3/c"), HasSubstr("robot c3/c, weight 1,"));
+}
+
 TEST_F(KeysCommand, RetiringNamesEveryNodeThatLacksANewKey) {
   issue("a b c --role robot");
   keys("rotate");

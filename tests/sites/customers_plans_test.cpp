@@ -71,6 +71,14 @@ TEST(CustomersPlans, FourTimesTheRobotsCostOthersLittleWhateverTheirWeights) {
       Simulated(estate_with({"count = 76\nweight = 0.21", "count = 4\nweight = 1000"})));
 }
 
+// These are the weights that `leash keys` gives by default.
+TEST(CustomersPlans, RobotsThatAreAddedShareThePlanEvenlyWithTheFirst) {
+  const Simulated grown(estate_with({"count = 20", "count = 60\nweight = 0.25"}));
+  expect_only_its_plan(grown);
+  const auto& groups = grown.report.groups;
+  EXPECT_NEAR(groups.at("big-1").metres / groups.at("big-0").metres, 3, 1);
+}
+
 TEST(CustomersPlans, RobotsAtTwoHubsHaveOnePlanBetweenThem) {
   const Simulated grown(
       estate_with({"count = 40\nweight = 0.25", "count = 40\nweight = 0.25"}, 3,

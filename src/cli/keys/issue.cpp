@@ -1,3 +1,4 @@
+#include <cmath>
 #include <future>
 #include <set>
 #include <span>
@@ -147,13 +148,35 @@ Result<io::NodeKey> next_shared_key(const Arguments& arguments, Keyrings& region
                               date_s());
 }
 
+// For the new robots among `names` at a customer's site: the weight that keeps that site's plan,
+// as in relay/scheduler/fairness/site_plans.h. A new robot first takes the place of a revoked one.
+double weight_within_plan(const io::Keyring& estate, const std::string& site,
+                          const std::set<std::string>& names) {
+  double least = 1;
+  double ever = 0;
+  auto robots = std::ranges::count_if(names, [&](const std::string& name) {
+    return io::site_in(name) == site && !estate.nodes.contains(name);
+  });
+  for (const std::string& name : nodes_of(estate, site)) {
+    const io::Keyring::Node& node = estate.nodes.at(name);
+    if (node.role != wire::Role::kRobot || node.weight > 1) continue;
+    least = std::min(least, node.weight);
+    ++ever;
+    robots += node.revoked < node.issued ? 1 : 0;
+  }
+  const double steps = std::round(least * ever / static_cast<double>(robots) / io::kMinWeight);
+  return std::clamp(steps / std::round(1 / io::kMinWeight), io::kMinWeight, 1.0);
+}
+
+// A node that is new has the `first_weight`, unless the arguments give one.
 Result<io::NodeKey> next_key(const Arguments& arguments, Keyrings& keyrings,
-                             const std::string& name) {
+                             const std::string& name, double first_weight) {
   const io::Keyring::Node* known = newest_entry(keyrings, name);
   if (known == nullptr && !arguments.role) {
     return fail("{} is new; add --role robot, server, pool or operator", name);
   }
-  const io::Keyring::Node last = known != nullptr ? *known : io::Keyring::Node{};
+  const io::Keyring::Node last =
+      known != nullptr ? *known : io::Keyring::Node{.weight = first_weight};
   const wire::Identity node{name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
                             arguments.weight.value_or(last.weight), last.issued + 1};
   if (fs::is_directory(arguments.keyring)) return next_shared_key(arguments, keyrings, node, last);
@@ -227,8 +250,15 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
   }
   std::vector<KeyFile> keys;
   std::vector<fs::path> files;
+  std::map<std::string, double> weights;  // Of the robots that join each customer's site.
   for (const std::string& name : names) {
-    const io::NodeKey key = TRY(next_key(arguments, planned, name));
+    const io::Keyring& known = keyrings.front().keyring;
+    const std::string site = io::site_in(name);
+    const bool joins = known.is_estate() && io::is_customers(site) && !arguments.weight &&
+                       arguments.customer.empty() && arguments.role == "robot" &&
+                       !known.nodes.contains(name);
+    if (joins && !weights.contains(site)) weights[site] = weight_within_plan(known, site, names);
+    const io::NodeKey key = TRY(next_key(arguments, planned, name, joins ? weights[site] : 1));
     keys.emplace_back(files.emplace_back(TRY(key_file(arguments, planned, key))), key);
   }
   // Copies a key's entry into each keyring that it comes from, and tells those that it leaves out.
@@ -271,6 +301,13 @@ Result<> issue(const Arguments& arguments, Keyrings keyrings) {
       return Error{error.message + ". The keyring does not list the new keys, so issue them again"};
     }));
     note_names(file, keyring);
+  }
+  for (const auto& [site, weight] : weights) {
+    if (weight == 1) continue;
+    done += fmt::format(
+        "The plan of {} has not grown, so in a full pool its robots may take turns. To raise it, "
+        "issue these keys again with a --weight over {:g}.\n",
+        site, weight);
   }
   fmt::print("{}", done);
   for (const Result<>& result : results) TRY(result);

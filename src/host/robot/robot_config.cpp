@@ -100,7 +100,8 @@ std::string describe_base(const guard::BaseContract& base) {
 
 std::string describe_tasks(const RobotConfig& config) {
   const RobotOptions& options = config.options;
-  const double most = config.membership.key.claim.identity.weight;
+  const wire::Identity& key = config.membership.key.claim.identity;
+  const double most = key.site.empty() ? key.weight : std::max(1.0, key.weight);
   std::string text =
       fmt::format("  asks for a weight of {:g}, and its key allows {:g}\n",
                   options.priority > 0 ? std::min(options.priority, most) : most, most);

@@ -24,25 +24,28 @@ constexpr double kFewestOthers = 0.5;
 
 struct SiteWants {
   CustomerSite* site = nullptr;
-  double plan = 0;  // In robots.
+  int heavy = 0;  // Keys of a weight over 1.
+  int light = 0;
+  double part = 1;  // Of a robot, that each light key brings to the plan.
   std::vector<Want> wants;
   double robots = 0;  // That would drive at once, with the air that they have.
   double slots = 0;   // That those take.
   double weight = 0;
   double allowed = 0;
 
-  [[nodiscard]] double lack_by_plan() const { return (slots - allowed) / plan; }
+  [[nodiscard]] double plan() const { return heavy + light * part; }
+  [[nodiscard]] double lack_by_plan() const { return (slots - allowed) / plan(); }
 };
 
 // The sites divide the `spare` slots by their plans.
 void allow_beyond_plans(std::vector<SiteWants*> sites, double spare) {
   double plans = 0;
-  for (const SiteWants* site : sites) plans += site->plan;
+  for (const SiteWants* site : sites) plans += site->plan();
   std::ranges::stable_sort(sites, {}, &SiteWants::lack_by_plan);
   for (SiteWants* site : sites) {
-    const double slots = site->allowed + std::max(0.0, spare) * site->plan / plans;
+    const double slots = site->allowed + std::max(0.0, spare) * site->plan() / plans;
     spare -= std::min(slots, site->slots) - site->allowed;
-    plans -= site->plan;
+    plans -= site->plan();
     for (const Want& want : site->wants) want.robot->air.over_plan = true;
     if (slots >= site->slots) continue;
     const double for_turns = slots * (1 - kCostOfStarts * (1 - slots / site->slots));
@@ -67,7 +70,9 @@ void keep_sites_to_plans(Instant now, Fleet& fleet, const Pool& pool) {
     robot.air.over_plan = false;
     SiteWants& site = sites[robot.site];
     site.site = robot.air.site.get();
-    if (robot.is_heard(now)) site.plan += std::min(1.0, robot.key_weight());
+    if (!robot.is_heard(now)) continue;
+    ++(robot.key_weight() > 1 ? site.heavy : site.light);
+    site.part = std::min(site.part, robot.key_weight());
     if (!wants) continue;
     const double calls = sparest_calls(robot);
     site.wants.push_back({&robot, robot.prospect.need / calls, calls * robot.air.duty});
@@ -84,16 +89,16 @@ void keep_sites_to_plans(Instant now, Fleet& fleet, const Pool& pool) {
     site.site->slots = Resource();
     // Weights count only within a site. A dear robot weighs more, or it alone would stand in a pool
     // that is a little short.
-    const double weight = std::min(site.plan, static_cast<double>(site.wants.size()));
+    const double weight = std::min(site.plan(), static_cast<double>(site.wants.size()));
     for (const Want& want : site.wants) {
       const double dearness = want.robot->prospect.need * all_robots / all_slots;
       want.robot->air.heft =
           std::clamp(dearness, 1 / kMostDearness, kMostDearness) * weight / site.weight;
     }
-    site.allowed = site.plan < site.robots ? site.slots * site.plan / site.robots : site.slots;
+    site.allowed = site.plan() < site.robots ? site.slots * site.plan() / site.robots : site.slots;
     // A customer's own robots must not set the price of its plan.
     if (const double others = all_robots - site.robots; others > kFewestOthers) {
-      const double robots = site.plan + std::min(site.plan, kRobotsForDearness);
+      const double robots = site.plan() + std::min(site.plan(), kRobotsForDearness);
       site.allowed = std::min(site.allowed, robots * (all_slots - site.slots) / others);
     }
     spare += site.slots - site.allowed;

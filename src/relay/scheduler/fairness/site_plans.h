@@ -1,8 +1,9 @@
 // Keeps customers apart in a pool that has little to spare.
 //
-// Each robot's key brings its site the slots for one robot, or for its weight if that is under 1.
-// Their sum is the site's plan. A hub counts only the keys of its own robots, so hubs need not
-// confer. Beyond its plan, a site gets only slots that would stand idle.
+// A key of a weight over 1 brings its site's plan one robot, and every other key the least of their
+// weights. So lighter keys for added robots keep the plan, while the older keys stay in place. A
+// hub counts only its own robots, so hubs need not confer. Beyond its plan, a site gets only slots
+// that would stand idle.
 #pragma once
 
 #include "relay/robots/fleet.h"
