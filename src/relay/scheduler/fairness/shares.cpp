@@ -18,6 +18,8 @@ constexpr double kLeadS = 0.3;
 // Of the longest wait. A customer's line or cell holds so few turns that each slow one delays all
 // the rest.
 constexpr double kWaitForAir = 0.35;
+// So does any cell, while under this share of the robots lack air. Their starts then cost little.
+constexpr double kFewLackAir = 0.05;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 // Pinned robots have their servers to themselves if whole turns there give them less than this much
@@ -85,6 +87,8 @@ void Shares::divide(std::span<RobotLink* const> able, const Pool& pool, double u
     all.add(*robot);
     groups[robot->prospect.peers].add(*robot);
   }
+  const auto lack_air = std::ranges::count_if(robots, [](auto* one) { return one->air.duty < 1; });
+  few_lack_air_ = static_cast<double>(lack_air) < kFewLackAir * all.robots;
   mean_weight_ = all.weight / all.robots;
   for (const auto& [peers, group] : groups) {
     rates_[peers] = peers == 0 ? INFINITY : slots_for(group, pool, usable) / group.weight;
@@ -129,7 +133,8 @@ Rhythm Shares::rhythm(const RobotLink& robot) const {
   const Prospect& prospect = robot.prospect;
   const double duty =
       std::clamp(std::min(duty_by_slots(robot), robot.air.duty), kLeastDuty, 1 - kLeastDuty);
-  const bool shares_air = robot.air.on_line || (robot.air.rationed && !robot.site.empty());
+  const bool shares_air =
+      robot.air.on_line || (robot.air.rationed && (few_lack_air_ || !robot.site.empty()));
   const double aim_s = max_wait_s_ * (shares_air ? kWaitForAir : 1);
   const double longest_gap_s = aim_s - prospect.call_s - prospect.metre_s - kLeadS;
   const auto earned_by = [&](double part, double heft) {

@@ -39,6 +39,7 @@ class Shares {
   }
 
   double max_wait_s_;
+  bool few_lack_air_ = false;
   double mean_weight_ = 1;
   std::uint64_t kept_ = 0;
   std::map<std::uint64_t, double> rates_;  // Slots for each unit of weight, by Prospect::peers.
