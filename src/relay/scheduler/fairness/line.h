@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "relay/scheduler/fairness/shares.h"
@@ -36,12 +36,13 @@ class Line {
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
 
  private:
-  // Those who wait for the same thing: Prospect::peers, and the radio cell if that is full, or
-  // the site if it is over its plan.
-  using Rivals = std::pair<std::uint64_t, const void*>;
+  // Those who wait for the same thing: Prospect::peers, and the site if that is over its plan, or
+  // else the radio cell if that is full.
+  using Rivals = std::tuple<std::uint64_t, const CustomerSite*, const RadioCell*>;
   static Rivals rivals_of(const RobotLink& robot) {
-    if (robot.air.over_plan) return {robot.prospect.peers, robot.air.site.get()};
-    return {robot.prospect.peers, robot.air.rationed ? robot.air.cell.get() : nullptr};
+    const OnAir& air = robot.air;
+    if (air.over_plan) return {robot.prospect.peers, air.site.get(), nullptr};
+    return {robot.prospect.peers, nullptr, air.rationed ? air.cell.get() : nullptr};
   }
 
   std::vector<Place> places_;
