@@ -15,8 +15,9 @@ void plan_frames(Instant now, RobotLink& robot, const Pool& pool, double first_s
 // its frame is not on the way.
 void replan_frames(Instant now, RobotLink& robot, const Pool& pool);
 
-// Makes the held frame the one that was due, though a later one might add a little more.
-void take_as_ripe(RobotLink& robot);
+// Makes the held frame the one that was due, though a later one might add a little more. It may
+// have been asked for `sooner_s` than it was due.
+void take_as_ripe(RobotLink& robot, double sooner_s = 0);
 // Call it as each frame of a turn arrives.
 void count_frame(Instant now, RobotLink& robot, const Pool& pool);
 // Between the calls that its turn has booked.

@@ -56,6 +56,11 @@ constexpr double kStarvedAt = 0.6;
 constexpr double kLaterCostsS = 3;
 constexpr double kLeastLaterCosts = 0.1;
 constexpr double kMostLaterCosts = 0.6;
+// On a smooth ride a later frame is a jolt, and on a pod a sooner one only a part of a row more. So
+// that is chosen first, unless robots want more than the third share of their cell.
+constexpr double kJoltCosts = 0.6;
+constexpr double kSoonerCosts = 0.2;
+constexpr double kRoomForSooner = 0.8;
 // Of a full cell, for robots that have no turn.
 constexpr double kTrialAir = 0.06;
 // A relay takes no greeting of over 2,048 bytes, so each names only the next few cells.
@@ -214,9 +219,12 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
 void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   OnAir& air = robot.air;
   // Its air has been spent.
-  if (air.asked && robot.turn &&
-      (air.asked->from_s > air.asked->wanted_s + robot.timing.frame_period_s() / 2 || air.rationed))
-    take_as_ripe(robot);
+  if (air.asked && robot.turn) {
+    const double sooner_s = air.asked->wanted_s - air.asked->from_s;
+    const double half_s = robot.timing.frame_period_s() / 2;
+    if (std::abs(sooner_s) > half_s || air.rationed)
+      take_as_ripe(robot, sooner_s > half_s ? sooner_s : 0);
+  }
   forget_asked(now, robot);
   const double delay_s = delay_of(now, air, robot.held.sent_s);
   const double took_s = to_seconds(robot.channel.last_took());
@@ -266,7 +274,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
                         cell->wanted_elsewhere.empty());
     cell->air.correct(now);
     if (cell->air.jammed()) cell->jammed = now;
-    cell->heartbeats = cell->robots = 0;
+    cell->standing = cell->robots = 0;
   }
   const double kept =
       std::exp(-to_seconds(now - std::min(now, std::exchange(swept_, now))) / kPicturesFadeS);
@@ -277,9 +285,9 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     OnAir& air = robot.air;
     RadioCell& cell = *air.cell;
     air.pictures_bytes_s = air.pictures_bytes_s < 1 ? 0 : kept * air.pictures_bytes_s;
-    cell.heartbeats += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
+    cell.standing += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
     pictures_mbit_s_ += kPictureMbitForAByte * air.pictures_bytes_s;
-    cell.heartbeats += air.heartbeat_s * robot.heartbeats_each_s();
+    cell.standing += air.heartbeat_s * robot.heartbeats_each_s();
     ++cell.robots;
     if (robot.wanting(now)) ++cell.robots_wanting;
     if (robot.servable()) call_s_ = robot.prospect.call_s;
@@ -325,7 +333,7 @@ void Airtime::describe(Instant now, wire::Census& census) const {
     wire::Census::Air& air = *census.add_air();
     air.set_site(cell.hash.first);
     air.set_cell(cell.hash.second);
-    air.set_wanted(static_cast<float>(cell.wanted + cell.heartbeats));
+    air.set_wanted(static_cast<float>(cell.wanted + cell.standing));
   }
 }
 
@@ -346,7 +354,7 @@ void Airtime::share_with(Instant now,
       return relay == others.end() || relay->second->air().empty() ||
              want.second.first < now - kWantLasts;
     });
-    const double own = cell->wanted + cell->heartbeats;
+    const double own = cell->wanted + cell->standing;
     double all = own;
     for (const auto& [relay, want] : cell->wanted_elsewhere) all += want.second;
     cell->air.set_share(all > own ? std::max(kLeastShare, own / all) : 1);
@@ -384,7 +392,7 @@ std::optional<double> Airtime::line_mbit_s() const {
 void Airtime::reset() {
   line_.reset(pictures_mbit_s_);
   for (const auto& [name, site] : sites_) site->slots.reset(0);
-  for (const auto& [name, cell] : cells_) cell->air.reset(cell->heartbeats);
+  for (const auto& [name, cell] : cells_) cell->air.reset(cell->standing);
 }
 
 bool Airtime::has_room_for_retries(const RobotLink& robot) {
@@ -457,7 +465,8 @@ void Airtime::stagger(Instant now, RobotLink& robot) {
   const double to_queue_s = now_s - robot.timing.time_at(now) + period_s / 2 +
                             robot.profile().camera_us() / 1e6 + one_way_s;
   if (const auto asked = air.asked) {
-    if (from_s > asked->wanted_s - period_s / 2 && from_s < asked->from_s + period_s / 2 &&
+    if (from_s > asked->wanted_s - period_s / 2 &&
+        from_s < std::max(asked->wanted_s, asked->from_s) + period_s / 2 &&
         asked->from_s + to_queue_s > now_s - Calendar::kLostAfterS) {
       from_s = asked->from_s;
       return;
@@ -475,7 +484,13 @@ void Airtime::stagger(Instant now, RobotLink& robot) {
   const Calendar::Entry first{robot.channel.link(),
                               *from_s + std::max(0.0, missed) * period_s + to_queue_s,
                               stretch * air.frame_s};
-  const double at_s = cell.calendar.place(now_s, first, period_s, later_costs(robot));
+  const bool spares_jolts = robot.turn && robot.turn->home != LinkId{} && robot.prospect.smooth &&
+                            cell.wanted < kRoomForSooner * cell.air.room();
+  const bool may_be_sooner =
+      spares_jolts && missed < 0 && *from_s - period_s > robot.next_frame_s();
+  const double at_s = cell.calendar.place(now_s, first, period_s,
+                                          later_costs(robot) + (spares_jolts ? kJoltCosts : 0),
+                                          may_be_sooner ? kSoonerCosts : INFINITY);
   air.asked = {*std::exchange(from_s, at_s - to_queue_s), at_s - to_queue_s};
 }
 

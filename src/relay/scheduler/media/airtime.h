@@ -51,8 +51,8 @@ struct RadioCell {
   Instant jammed = Instant::min();  // When it last was.
   int robots = 0;
   int robots_wanting = 0;
-  double heartbeats = 0;  // Their air, and that of pictures for people.
-  double wanted = 0;      // The air that they would use, with the slots that they could have.
+  double standing = 0;  // The air that no turn books: heartbeats, and pictures for people.
+  double wanted = 0;    // The air that they would use, with the slots that they could have.
   std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
   Lack lack;
 };

@@ -11,9 +11,12 @@ constexpr int kMostFramesPutOff = 16;
 
 }  // namespace
 
-double Calendar::place(double now_s, Entry entry, double period_s, double later_costs) {
-  double least_s = INFINITY;
+double Calendar::place(double now_s, Entry entry, double period_s, double later_costs,
+                       double sooner_costs) {
   Entry tried = entry;
+  entry.at_s -= period_s;
+  double least_s =
+      sooner_costs < INFINITY ? sooner_costs * period_s + delay_s(now_s, entry) : INFINITY;
   for (int later = 0; later <= kMostFramesPutOff; ++later, tried.at_s += period_s) {
     const double put_off_s = later_costs * later * period_s;
     if (put_off_s >= least_s) break;

@@ -1,6 +1,7 @@
 // The frames that have been asked for in one radio cell, so that the next can miss them.
 #pragma once
 
+#include <cmath>
 #include <vector>
 
 #include "units/units.h"
@@ -19,9 +20,11 @@ class Calendar {
   // A frame that has not come so long after its time is lost.
   static constexpr double kLostAfterS = 0.25;
 
-  // Enters that frame, or a later one of its camera if that is better for all. Returns its time.
-  // `later_costs` is the harm of a later frame, as a share of that of the same time in a queue.
-  double place(double now_s, Entry entry, double period_s, double later_costs);
+  // Enters that frame, or another of its camera if that is better for all. Returns its time.
+  // The harm of a later frame, and of the one before, are shares of that of the same time in a
+  // queue.
+  double place(double now_s, Entry entry, double period_s, double later_costs,
+               double sooner_costs = INFINITY);
   // Also drops the frames that are lost.
   void remove(double now_s, LinkId robot);
 
