@@ -43,6 +43,18 @@ One run each, against SeaweedFS 4.18 on loopback. The store, the archive and the
 - The 4 s were first a budget for the whole call. The load's robots never hang up, as those of 0.5.0 with a backlog do not, and 1,499 replies said `NOT_IN_BUCKET`. With the budget renewed every 20 s, 224 did.
 - A clip that was only on the archive's disk first counted as held, so a recording could push it off the robot.
 
+A tester who had not written it then found these on real processes. Each is mended. Two runs of 130 s of random kills, wipes, backups, pauses and a flaky store had lost none of 300 files.
+
+| what happened | the rule now |
+| --- | --- |
+| A disk was restored from a backup of the running boot. The robot's next part widened the manifest over the gap, which was then never filled. | A segment that follows a held one of its boot is lost, and not pruned. |
+| `verify` passed with a whole robot missing, after a killed fetch or a failed listing. | A folder is marked as soon as its parent's listing names it, and a fetch marks its own top folder. |
+| SeaweedFS takes a backslash for a slash, so a robot named `x\..\..\c2\other` was filed under another customer. | Keys escape it. |
+| A store that was put back to an earlier state went unnoticed for a day. | All folders are swept when the store comes back, and one is when its manifest there has a gap. |
+| A restore onto a disk smaller than the bucket never ended, and refilled whatever the operator freed. | It ends with a warning. The folder then reads as pruned. |
+| One damaged manifest blocked all of a robot's sound segments. | It counts as empty, with a warning. A fetch exits with 2. |
+| At 30 ms a request, a span among 151 boots took 10 to 21 s, and 200 small robots 23 s. | The manifest's times rule out later boots, and eight robots go at once. |
+
 ## Limits
 
 - A robot still deletes clips at `clips_mb`, whether or not the bucket has them. Status counts those.

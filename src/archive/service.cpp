@@ -106,7 +106,7 @@ class Service::Sessions {
     io::listen(acceptor_, TRY(io::resolve_address(config_.listen)));
     if (config_.bucket) {
       mirror_.emplace(
-          *config_.bucket, *root_, config_.folder, config_.bucket_times,
+          *config_.bucket, *root_, config_.folder, config_.bucket_limits,
           [this](const std::string& what) { loop_.post([this, what] { warn(what); }); });
     }
     retention::fit_tunnels(acceptor_.native_handle());

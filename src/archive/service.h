@@ -31,7 +31,7 @@ struct ServiceConfig {
   // object store. Name one if records must be kept for longer than robots keep them
   // (journal/archive-bucket.md).
   std::shared_ptr<Bucket> bucket;
-  BucketTimes bucket_times;
+  BucketLimits bucket_limits;
 };
 
 // Also reads the keyring.

@@ -144,7 +144,8 @@ class Bucketed : public testing::Test {
       .folder = scratch.path() / "archive",
       .keyring = io::new_keyring(),
       .bucket = bucket,
-      .bucket_times = {.round = 10ms, .patience = 60s, .alarm = 1h, .open_rest = 1h}};
+      .bucket_limits = {
+          .round = 10ms, .patience = 60s, .alarm = 1h, .open_rest = 1h, .kept_free = 0}};
   const std::filesystem::path folder = config.folder / "picker";
   io::NodeKey key = io::issue_key(config.keyring, "picker", wire::Role::kRobot).value();
   io::MemoryDisk robot;
@@ -158,7 +159,7 @@ class Bucketed : public testing::Test {
 };
 
 TEST_F(Bucketed, ARobotDeletesNothingWhileTheBucketIsFullOrOnlySaysYes) {
-  config.bucket_times.alarm = 1s;
+  config.bucket_limits.alarm = 1s;
   bucket->takes = false;
   start();
   for (const bool says_yes : {false, true}) {
@@ -319,7 +320,7 @@ TEST_F(Bucketed, AStoreThatHasGoneBackInTimeIsFilledAgain) {
 }
 
 TEST_F(Bucketed, AnOpenSegmentGoesOnceItsRobotHasFallenSilent) {
-  config.bucket_times.open_rest = 300ms;
+  config.bucket_limits.open_rest = 300ms;
   archive_all();
   const std::string open = log::segment_name(5, BootId{5}, log::kOpenVariant);
   const std::string bytes = io::open_disk(folder).value()->read(open, 0, 1 << 20).value();

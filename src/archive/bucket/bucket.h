@@ -23,11 +23,12 @@ struct Listing {
   std::vector<std::string> folders;
 };
 
-struct BucketTimes {
+struct BucketLimits {
   Duration round = 5s;        // Between looks at the bucket and the disk, and between tries.
   Duration patience = 4s;     // All that a robot's call waits for the bucket, in 20 s.
   Duration alarm = 20s;       // For which the bucket must fail before robots are told.
   Duration open_rest = 100s;  // An open segment goes once its robot has added nothing for so long.
+  double kept_free = 0.05;    // The share of the disk that a restore leaves to new records.
 };
 
 // Every call blocks, and several threads may call at once.

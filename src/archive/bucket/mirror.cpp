@@ -19,9 +19,13 @@ constexpr Duration kPatienceRenewed = 20s;
 
 }  // namespace
 
-Mirror::Mirror(Bucket& bucket, io::Disk& root, std::filesystem::path path, BucketTimes times,
+Mirror::Mirror(Bucket& bucket, io::Disk& root, std::filesystem::path path, BucketLimits limits,
                io::Warn warn)
-    : bucket_(bucket), root_(root), path_(std::move(path)), times_(times), warn_(std::move(warn)) {
+    : bucket_(bucket),
+      root_(root),
+      path_(std::move(path)),
+      limits_(limits),
+      warn_(std::move(warn)) {
   folder_of("");
   watcher_ = std::jthread(std::bind_front(&Mirror::watch, this));
 }
@@ -74,7 +78,7 @@ void Mirror::sweep_soon(const std::string& folder) {
 bool Mirror::fails(const std::string& folder) {
   const Folder& found = folder_of(folder);
   const std::lock_guard lock(mutex_);
-  return std::min(found.failing_since, answered_.load()) < clock_.now() - times_.alarm;
+  return std::min(found.failing_since, answered_.load()) < clock_.now() - limits_.alarm;
 }
 
 Mirror::Folder& Mirror::folder_of(const std::string& name) {
@@ -82,7 +86,7 @@ Mirror::Folder& Mirror::folder_of(const std::string& name) {
   const auto [entry, is_new] = folders_.try_emplace(name);
   if (is_new) {
     entry->second.name = name;
-    entry->second.rested = clock_.now() + times_.open_rest;
+    entry->second.rested = clock_.now() + limits_.open_rest;
   }
   return entry->second;
 }
@@ -95,7 +99,7 @@ bool Mirror::await(Visit& visit, Folder& folder, std::function<Result<>()> job) 
     visit.forgiven = began + kPatienceRenewed;
   }
   std::string why;
-  if (callers_ < kCallers && began < answered_.load() + times_.alarm) {
+  if (callers_ < kCallers && began < answered_.load() + limits_.alarm) {
     ++callers_;
     std::future<Result<>> done =
         post(for_callers_, boost::asio::use_future([this, job = std::move(job)] {
@@ -104,7 +108,7 @@ bool Mirror::await(Visit& visit, Folder& folder, std::function<Result<>()> job) 
                return outcome;
              }));
     const bool is_in_time =
-        done.wait_for(times_.patience - visit.waited) == std::future_status::ready;
+        done.wait_for(limits_.patience - visit.waited) == std::future_status::ready;
     visit.waited += clock_.now() - began;
     const Result<> outcome = is_in_time ? done.get() : fail("it is slow");
     if (outcome) return true;
@@ -117,7 +121,7 @@ bool Mirror::await(Visit& visit, Folder& folder, std::function<Result<>()> job) 
 void Mirror::note_part(Folder& folder, const log::Segment& segment) {
   const std::string open = log::segment_name(segment.number, segment.boot, log::kOpenVariant);
   std::unique_lock lock(mutex_);
-  folder.rested = clock_.now() + times_.open_rest;
+  folder.rested = clock_.now() + limits_.open_rest;
   folder.awaits_rest = true;
   const std::string before = std::exchange(folder.growing, open);
   lock.unlock();
@@ -130,7 +134,7 @@ void Mirror::note_failure(Folder& folder, const std::string& why) {
   const std::lock_guard lock(mutex_);
   folder.failed = clock_.now();
   folder.failing_since = std::min(folder.failing_since, folder.failed);
-  folder.due = std::min(folder.due, folder.failed + times_.round);
+  folder.due = std::min(folder.due, folder.failed + limits_.round);
 }
 
 void Mirror::schedule(Folder& folder, Instant when) {
@@ -145,7 +149,7 @@ void Mirror::watch(const std::stop_token& stop) {
     const Instant asked = clock_.now();
     const Result<Listing> answer = bucket_.list(".none/");
     if (stop.stop_requested()) return;
-    const bool is_well = answer && clock_.now() < asked + times_.patience / 2;
+    const bool is_well = answer && clock_.now() < asked + limits_.patience / 2;
     if (is_well) answered_ = clock_.now();
     if (!is_well) {
       warn_(fmt::format("the bucket at {} fails, so robots delete nothing: {}", bucket_.url(),
@@ -165,7 +169,7 @@ void Mirror::watch(const std::stop_token& stop) {
           folder.rested <= clock_.now() && std::exchange(folder.awaits_rest, false);
       schedule(folder, is_back || is_wiped || has_rested ? asked : Instant::max());
     }
-    never.wait_for(lock, stop, times_.round, [] { return false; });
+    never.wait_for(lock, stop, limits_.round, [] { return false; });
   }
 }
 

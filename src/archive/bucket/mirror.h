@@ -24,7 +24,7 @@ class Mirror {
   static constexpr int kSweepers = 8;
 
   // `root` is the archive's folder, as from make_disk(), and `path` is where that is.
-  Mirror(Bucket& bucket, io::Disk& root, std::filesystem::path path, BucketTimes times,
+  Mirror(Bucket& bucket, io::Disk& root, std::filesystem::path path, BucketLimits limits,
          io::Warn warn);
   ~Mirror();
 
@@ -85,7 +85,7 @@ class Mirror {
   Bucket& bucket_;
   io::Disk& root_;
   const std::filesystem::path path_;
-  const BucketTimes times_;
+  const BucketLimits limits_;
   const io::Warn warn_;
   const io::Clock& clock_ = io::system_clock();
   std::mutex mutex_;

@@ -15,8 +15,6 @@ namespace {
 
 // Each way. Folders take turns, so all robots' newest files are back before anyone's oldest.
 constexpr Duration kSweepTurn = 20s;
-// A restore leaves one part in so many of the disk to new records.
-constexpr int kDiskParts = 20;
 
 using Sizes = std::map<std::string, std::uint64_t>;
 
@@ -232,7 +230,8 @@ std::string Mirror::coming_back(const Folder& folder) const {
 bool Mirror::has_room() const {
   std::error_code unseen;
   const std::filesystem::space_info room = space(path_, unseen);
-  return room.available >= room.capacity / kDiskParts;
+  return static_cast<double>(room.available) >=
+         limits_.kept_free * static_cast<double>(room.capacity);
 }
 
 bool Mirror::has(const Folder& folder, const std::string& file) const {
