@@ -10,14 +10,17 @@ frame is left out unless the log confirms all its steps. See docs/replay.md.
 import argparse
 import csv
 import json
+import os
 import subprocess
 import sys
 from collections import defaultdict
+from datetime import datetime, timedelta
 from operator import itemgetter
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
 TICK_MS = 20
+LONGEST_GAP = timedelta(minutes=5)  # Exporting the ticks between is quicker than another export.
 
 
 class Command(NamedTuple):
@@ -28,6 +31,7 @@ class Command(NamedTuple):
 
 
 Commands = dict[tuple[str, int], Command]  # By boot and tick, which no wall clock's step disturbs.
+Episode = list[dict[str, Any]]
 Tasks = dict[tuple[str, int], dict[str, Any]]  # By boot and instruction.
 UNLISTED = {"task_row": None, "task_name": "", "outcome": "unknown"}
 
@@ -42,11 +46,42 @@ def text_of(cell: str) -> str:
     return sys.intern(cell[1:] if cell[:1] == "'" and cell[1:2] in tuple("=+-@\t\r") else cell)
 
 
-def read_commands(path: Path) -> Commands:
-    return {(row["boot"], int(row["tick"])):
-            Command((float(row["v"]), float(row["w"])), row["source"] == "plan",
-                    text_of(row["person"]), text_of(row["model_version"]))
-            for row in read_csv(path) if row["confirmed"] == "1"}
+def export(leash: str, *words: Any, quietly: bool = False) -> None:
+    """With 1 or 3, the export has said what the logs lack, and has written all the rest."""
+    done = subprocess.run([leash, "log", "export", *words], capture_output=quietly, text=True)
+    if done.returncode not in (0, 1, 3):
+        print(done.stderr or "", end="", file=sys.stderr)
+        sys.exit(2)
+
+
+def spans_of(episodes: list[Episode]) -> Iterator[tuple[str, datetime, datetime]]:
+    """The stretches of each boot that have frames."""
+    times = sorted((frame["boot"], datetime.fromisoformat(frame["time"][:-1]))
+                   for episode in episodes for frame in episode)
+    starts = [i for i, (boot, time) in enumerate(times)
+              if i == 0 or boot != times[i - 1][0] or time - times[i - 1][1] > LONGEST_GAP]
+    for start, end in zip(starts, [*starts[1:], len(times)]):
+        yield *times[start], times[end - 1][1]
+
+
+def read_commands(given: argparse.Namespace, episodes: list[Episode]) -> Commands:
+    """Only those near frames, since a robot's day has four million."""
+    folders = defaultdict(set)
+    for log in given.logs:
+        for folder, _, files in os.walk(log, followlinks=True):
+            for segment in (file for file in files if file.endswith(".leashlog")):
+                folders[segment[11:27]].add(folder)
+    margin = timedelta(seconds=5, milliseconds=given.steps * given.step_ms)
+    commands, file = {}, given.out / "commands.part"
+    for boot, first, last in spans_of(episodes):
+        export(given.leash, *folders[boot], "--from", f"{first - margin}Z",
+               "--to", f"{last + margin}Z", "--csv", file, quietly=True)
+        commands.update({(row["boot"], int(row["tick"])):
+                         Command((float(row["v"]), float(row["w"])), row["source"] == "plan",
+                                 text_of(row["person"]), text_of(row["model_version"]))
+                         for row in read_csv(file) if row["confirmed"] == "1"})
+        file.unlink()
+    return commands
 
 
 def read_tasks(path: Path) -> Tasks:
@@ -64,7 +99,7 @@ def driver_of(planned: list[Command]) -> dict[str, str]:
             "model_version": planned[0].model_version}
 
 
-def read_episodes(path: Path) -> list[list[dict[str, Any]]]:
+def read_episodes(path: Path) -> list[Episode]:
     episodes = defaultdict(list)
     with path.open(encoding="utf-8") as lines:
         for frame in sorted(map(json.loads, lines), key=itemgetter("robot")):
@@ -73,7 +108,7 @@ def read_episodes(path: Path) -> list[list[dict[str, Any]]]:
     return [sorted(frames, key=itemgetter("frame")) for frames in episodes.values()]
 
 
-def make_rows(frames: Path, commands: Commands, tasks: Tasks, steps: int,
+def make_rows(kept: list[Episode], commands: Commands, tasks: Tasks, steps: int,
               step_ms: float) -> Iterator[dict[str, Any]]:
     def ticks_of(frame: dict[str, Any]) -> list[int]:
         """The middle of each step, from the middle of the capture's tick."""
@@ -83,7 +118,7 @@ def make_rows(frames: Path, commands: Commands, tasks: Tasks, steps: int,
     def is_confirmed(frame: dict[str, Any]) -> bool:
         return all((frame["boot"], tick) in commands for tick in ticks_of(frame))
 
-    episodes = (list(filter(is_confirmed, episode)) for episode in read_episodes(frames))
+    episodes = (list(filter(is_confirmed, episode)) for episode in kept)
     for episode_index, episode in enumerate(filter(None, episodes)):
         for frame_index, frame in enumerate(episode):
             after = [(tick, commands[frame["boot"], tick]) for tick in ticks_of(frame)]
@@ -114,13 +149,10 @@ def main() -> None:
     parser.add_argument("--leash", default="leash", help="the program, such as build/leash")
     given = parser.parse_args()
     out = given.out
-    # With 1 or 3, the export has said what the logs lack, and has written all the rest.
-    if subprocess.call([given.leash, "log", "export", *given.logs, *given.span, "--frames", out,
-                        "--csv", out / "commands.csv", "--tasks", out / "tasks.csv"]
-                       ) not in (0, 1, 3):
-        sys.exit(2)
-    rows = make_rows(out / "frames.jsonl", read_commands(out / "commands.csv"),
-                     read_tasks(out / "tasks.csv"), given.steps, given.step_ms)
+    export(given.leash, *given.logs, *given.span, "--frames", out, "--tasks", out / "tasks.csv")
+    episodes = read_episodes(out / "frames.jsonl")
+    rows = make_rows(episodes, read_commands(given, episodes), read_tasks(out / "tasks.csv"),
+                     given.steps, given.step_ms)
     count = 0
     with (out / "table.jsonl").open("w") as table:
         for count, row in enumerate(rows, 1):

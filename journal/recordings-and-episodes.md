@@ -30,7 +30,9 @@ A recording is clips. Frames come at 360 kB/s (24 kB, 15 Hz), and the archive's 
 So it pauses while unarchived clips fill half of the shelf, which also keeps its stretches about a file long. What that costs: clips go oldest first, so an incident's clip can wait
 behind 128 MB, or 33 minutes at the default rate. That is arithmetic, and not mended.
 
-Each frame is charged as it comes, to every order that binds the robot. The counts are saved with the clips' budget. Charging only the newest order was smaller, but broke two orders for two areas.
+With no archive, a recording was at first capped at half of the shelf. A tester's two orders in a row then deleted the only copy of every incident, so one rule now holds: it pauses.
+
+Each frame is charged as it comes, and a goal image when a file takes it (charging that with each frame left 2 MB of 20), to every order that binds the robot. The counts are saved with the clips' budget. Charging only the newest order was smaller, but broke two orders for two areas.
 
 A takeover is an incident that repeats each second while the wheels are commanded. It so gets the usual 20 s before it, and a robot that is left standing costs nothing. It may spend all the savings,
 but a mark after it still gets a clip. As a halt, it would have had only 50 MB.
@@ -78,6 +80,8 @@ Listing the folders took 2.3 s on one core, and 0.33 s on all. A span with dates
 
 From a cold cache, the question reads 5.7 MB for each robot-day: four segments, and the first 16 kB of all the others. So 1,000 robot-days need a disk of over 1.1 GB/s to stay under 5 s.
 At 545 MB/s they would take 10 s. That is arithmetic from the 16.
+
+DuckDB guesses types and quoting from a file's first 20,480 rows. It read a track that began at rest as integers, and split a late `"Diaz,Ana"`, both silently. So zeros now have a point, and each header has a quoted cell.
 
 A search by halves would open fewer segments, but a clock that has stepped makes times fall. Parquet written by the archive would be a second copy of the record to keep right.
 

@@ -53,7 +53,7 @@ void Clipper::add(Shot shot) {
   forget_before(shot.captured - kBefore);
   const bool shares_goal = !held_.empty() && held_.back().shot.goal == shot.goal;
   const std::size_t bytes = shot.bytes() + (shares_goal ? 0 : goal_bytes);
-  const bool is_ordered = charge_to_recordings(shot, bytes);
+  const bool is_ordered = charge_to_recordings(shot, goal_bytes);
   held_.push_back({std::move(shot), bytes, is_ordered});
   for (held_bytes_ += bytes; held_bytes_ > settings_.memory_bytes;) {
     // While a slow card catches up, what came after the clip must not push the clip out.
@@ -83,33 +83,33 @@ void Clipper::note(WallTime wall, const std::string& robot, const std::string& w
   if (incidents_.size() < kMostIncidentBytes) incidents_ += block_of(note);
 }
 
-// With no archive, nothing makes room, and a recording must not push out its own start.
-void Clipper::record(std::vector<Quota> quotas) {
-  quotas_ = std::move(quotas);
-  if (settings_.has_archive) return;
-  for (Quota& quota : quotas_) quota.bytes = std::min(quota.bytes, settings_.disk_bytes / 2);
-}
-
 std::uint64_t Clipper::left_of(const Quota& quota) const {
   return quota.bytes - std::min(quota.bytes, budget_.recorded(quota.order));
 }
 
-bool Clipper::charge_to_recordings(const Shot& shot, std::size_t bytes) {
+void Clipper::charge(std::size_t bytes) {
+  for (const Quota& quota : quotas_) {
+    if (left_of(quota) > 0)
+      budget_.set_recorded(quota.order, budget_.recorded(quota.order) + bytes);
+  }
+}
+
+// Its goal image is charged only if a file takes that, but must fit too.
+bool Clipper::charge_to_recordings(const Shot& shot, std::size_t goal_bytes) {
   const auto lasts = [this](const Quota& quota) { return left_of(quota) > 0; };
   if (!shot.at_work || std::ranges::none_of(quotas_, lasts)) return false;
+  const std::size_t bytes = shot.bytes();
   ordered_frame_bytes_.add(static_cast<double>(bytes), ordered_frame_bytes_.get() > 0 ? 32 : 1);
   if (shot.captured >= next_look_at_room_) {
     next_look_at_room_ = shot.captured + kLookAtRoomPeriod;
     has_room_to_record_ =
-        shelf_.has_room_to_record(settings_.has_archive ? wanted_from_ : UINT64_MAX);
+        shelf_.has_room_to_record(wanted_from_);
   }
   if (!has_room_to_record_) return false;
-  const Quota* payer = nullptr;
-  for (const Quota& quota : quotas_) {
-    if (left_of(quota) >= bytes) payer = &quota;
-    if (lasts(quota)) budget_.set_recorded(quota.order, budget_.recorded(quota.order) + bytes);
-  }
-  if (payer == nullptr) return false;
+  const auto payer = std::ranges::find_if(
+      quotas_, [&](const Quota& quota) { return left_of(quota) >= bytes + goal_bytes; });
+  charge(bytes);
+  if (payer == quotas_.end()) return false;
   if (std::exchange(last_ordered_, shot.captured) < shot.captured - kLastFrameComesWithin)
     note(WallTime(Duration(shot.image.unix_us())), shot.image.robot(), payer->words, true);
   return true;
@@ -182,6 +182,7 @@ std::string Clipper::take_blocks(std::size_t& ordered_bytes) {
     Shot shot = take(next);
     const std::uint64_t goal = shot.image.goal_digest();
     if (std::exchange(goal_in_file_, goal) != goal && shot.goal) shot.image.set_goal(*shot.goal);
+    if (is_ordered && !shot.image.goal().empty()) charge(shot.image.goal().size());
     const std::string block = block_of(shot.image);
     blocks += block;
     ordered_bytes += is_ordered ? block.size() : 0;

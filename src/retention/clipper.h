@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/fading_mean.h"
@@ -21,7 +22,6 @@ struct ClipSettings {
   std::uint64_t memory_bytes = 32'000'000;
   double bytes_a_day = 5e8;
   jpeg::Encoding encoding;  // For raw pictures.
-  bool has_archive = false;
 };
 
 // One frame.
@@ -67,7 +67,7 @@ class Clipper {
   // Fails if the budget is spent.
   Result<> begin(const Incident& incident);
   // These take the place of the last. Each frame counts against them all.
-  void record(std::vector<Quota> quotas);
+  void record(std::vector<Quota> quotas) { quotas_ = std::move(quotas); }
   // The archive has the files before that number.
   void set_wanted_from(std::uint64_t number) { wanted_from_ = number; }
   [[nodiscard]] std::vector<wire::Recording> recordings() const;
@@ -84,7 +84,8 @@ class Clipper {
   };
 
   [[nodiscard]] std::uint64_t left_of(const Quota& quota) const;
-  bool charge_to_recordings(const Shot& shot, std::size_t bytes);
+  void charge(std::size_t bytes);
+  bool charge_to_recordings(const Shot& shot, std::size_t goal_bytes);
   void note(WallTime wall, const std::string& robot, const std::string& what, bool is_recording);
   [[nodiscard]] bool is_owed(const Held& one) const;
   [[nodiscard]] bool owes_a_frame() const;

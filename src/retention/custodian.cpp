@@ -44,7 +44,6 @@ constexpr Duration kAirStaysShort = 30s;
 // Clips take their wear out of the images' budget, so that one figure still bounds all pictures.
 void read_clip_settings(config::Table log, CustodySettings& settings) {
   ClipSettings& clips = settings.clips;
-  clips.has_archive = !settings.archive.empty();
   // Whoever keeps no images has not asked for these either.
   clips.disk_bytes =
       1'000'000 * log.integer("clips_mb", settings.image_bytes == 0 ? 0 : 256, {0, 1e5});

@@ -44,6 +44,8 @@ class Clips : public testing::Test {
       now_ += kFramePeriod;
       Shot shot{now_};
       shot.at_work = at_work_;
+      shot.goal = goal_;
+      shot.image.set_goal_digest(goal_ ? 1 : 0);
       shot.image.set_boot(7);
       shot.image.set_frame(now_.time_since_epoch() / kFramePeriod);
       shot.image.set_unix_us(wall().time_since_epoch().count());
@@ -77,6 +79,7 @@ class Clips : public testing::Test {
   Duration clock_ahead_ = 500'000h;
   Duration write_takes_ = kFramePeriod;
   bool at_work_ = true;
+  std::shared_ptr<const std::string> goal_;
   std::optional<Clipper> clipper_;
 };
 
@@ -300,8 +303,17 @@ TEST_F(Clips, ARecordingKeepsEachFrameOfWorkUpToItsBudgetThroughRestarts) {
   EXPECT_TRUE(halt()) << "the savings are whole";
 }
 
+TEST_F(Clips, ARecordingPaysForAGoalImageOnceForEachFile) {
+  goal_ = std::make_shared<const std::string>(225'000, 'g');
+  boot();
+  film(5s);
+  clipper_->record({{1, 20'000'000, "recording"}});
+  film(5min, 10'000);
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(19'000'000), Le(20'000'000)));
+}
+
 TEST_F(Clips, ARecordingWaitsForTheArchiveAndPushesOutNoIncident) {
-  settings_ = {.disk_bytes = 16'000'000, .has_archive = true};
+  settings_.disk_bytes = 16'000'000;
   boot();
   film(5s);
   ASSERT_TRUE(mark());
@@ -329,8 +341,12 @@ TEST_F(Clips, ARecordingLeavesTheLogItsRoomAndKeepsItsOwnStart) {
   EXPECT_EQ(bytes_on_card(), 0);
   card_.free = 1'000'000'000;
   film(10min, 5000);
+  for (std::uint64_t order = 2; order < 5; ++order) {
+    clipper_->record({{order, 1'000'000'000, "another"}});
+    film(2min, 5000);
+  }
   EXPECT_LE(kept().front(), 11s / kFramePeriod + 1);
-  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(8'000'000)));
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(9'000'000)));
 }
 
 TEST_F(Clips, AnEndlessTakeoverKeepsToTheBudgetAndLeavesAMarkItsClip) {

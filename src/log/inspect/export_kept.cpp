@@ -15,11 +15,12 @@
 namespace leash::log {
 
 Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out) {
+  // A 0 has its point too, or a reader that samples the first rows takes all for integers.
   const auto write = [&](const TrackPoint& point) {
     fmt::print(out, "{},{},{:016x},{},{}\n", utc_text(point.measured), csv_text(point.robot),
                static_cast<std::uint64_t>(point.boot),
-               point.pose ? fmt::format("{},,", fmt::join(*point.pose, ","))
-                          : fmt::format(",,,{}", fmt::join(point.speeds.value(), ",")),
+               point.pose ? fmt::format("{:#},,", fmt::join(*point.pose, ","))
+                          : fmt::format(",,,{:#}", fmt::join(point.speeds.value(), ",")),
                csv_text(point.site));
   };
   Findings findings = TRY(for_each_point(disk, window, write));

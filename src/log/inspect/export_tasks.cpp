@@ -29,16 +29,18 @@ class TasksExport final : public DatedVisitor {
       const bool is_inside =
           task.start <= window().to && std::max(task.end, task.seen) >= window().from;
       if (!window().is_all() && !is_inside && task.model_ticks + task.person_ticks == 0) continue;
-      const bool is_open = !task.end && task.seen > window().to;
-      fmt::print(out_, "{},{},{},{},{},{},{},{},{:.2f},{:.2f},{:.3f},{}\n",
-                 task.start ? utc_text(*task.start) : "", task.end ? utc_text(*task.end) : "",
-                 boot_cells_, utf8_cell(task.first.task()), utf8_cell(task.first.text()),
-                 is_open ? "open" : task.outcome, list_cell(task.models), list_cell(task.persons),
-                 to_seconds(task.model_ticks * kTickPeriod),
-                 to_seconds(task.person_ticks * kTickPeriod), task.metres, list_cell(task.ids));
+      const bool is_open = std::max(task.end, task.seen) > window().to;
+      const bool is_whole = task.is_recorded && !is_open && task.start >= window().from;
+      fmt::print(
+          out_, "{},{},{},{},{},{},{},{},{:.2f},{:.2f},{:.3f},{:d},{}\n",
+          task.start ? utc_text(*task.start) : "", task.end && !is_open ? utc_text(*task.end) : "",
+          boot_cells_, utf8_cell(task.first.task()), utf8_cell(task.first.text()),
+          is_open ? "open" : task.outcome, list_cell(task.models), list_cell(task.persons),
+          to_seconds(task.model_ticks * kTickPeriod), to_seconds(task.person_ticks * kTickPeriod),
+          task.metres, is_whole, list_cell(task.ids));
     }
     by_id_.clear();
-    current_ = 0;
+    lose_thread();
   }
 
  private:
@@ -47,6 +49,8 @@ class TasksExport final : public DatedVisitor {
     When start;
     When end;
     When seen;  // It was still current then.
+    Tick start_tick = 0;
+    bool is_recorded = false;  // From its start to its end.
     std::string_view outcome = "unknown";
     std::vector<std::uint32_t> ids;  // Each change of driver takes another.
     std::set<std::string> models;
@@ -59,8 +63,17 @@ class TasksExport final : public DatedVisitor {
   Task* find(std::uint32_t id) { return by_id_.contains(id) ? &tasks_[by_id_.at(id)] : nullptr; }
 
   void end(std::uint32_t id, Tick tick, std::string_view outcome) {
-    if (Task* task = find(id))
-      std::tie(task->end, task->outcome) = std::pair(time_of(tick), outcome);
+    Task* task = find(id);
+    if (task == nullptr) return;
+    task->end = time_of(tick);
+    task->outcome = outcome;
+    task->is_recorded = unbroken_from_ && *unbroken_from_ <= task->start_tick;
+  }
+
+  // Another task may have begun in what is missing.
+  void lose_thread() {
+    current_ = 0;
+    unbroken_from_.reset();
   }
 
   void on_any_record(const Record& record) override {
@@ -89,22 +102,23 @@ class TasksExport final : public DatedVisitor {
       by_id_[current_] = by_id_.at(next.follows());
     } else {
       by_id_[current_] = tasks_.size();
-      const When start = time_of(goes_on ? next.task_began() : record.tick());
-      tasks_.push_back({.first = next, .start = start, .seen = start});
+      const Tick tick = goes_on ? next.task_began() : record.tick();
+      tasks_.push_back(
+          {.first = next, .start = time_of(tick), .seen = time_of(tick), .start_tick = tick});
     }
     find(current_)->ids.push_back(current_);
   }
 
   void on_batch(Tick ticks_run) override {
+    if (!unbroken_from_) unbroken_from_ = ticks_run;
     if (Task* task = find(current_); task != nullptr && !task->end) task->seen = time_of(ticks_run);
   }
 
-  // Another task may have begun in what is missing.
   void on_damage(const Damage& damage) override {
     DatedVisitor::on_damage(damage);
-    if (damage.records_lost) current_ = 0;
+    if (damage.records_lost) lose_thread();
   }
-  void on_cut_short() override { current_ = 0; }
+  void on_cut_short() override { lose_thread(); }
 
   void on_dated_row(When /*time*/, const Row& row) override {
     Task* task = row.confirmed && row.schedule ? find(row.schedule->instruction()) : nullptr;
@@ -125,6 +139,7 @@ class TasksExport final : public DatedVisitor {
   std::string boot_cells_;
   std::vector<Task> tasks_;  // Of this boot.
   std::map<std::uint32_t, std::size_t> by_id_;
+  std::optional<Tick> unbroken_from_;
   std::uint32_t current_ = 0;  // The instruction that is known to be in force.
 };
 

@@ -23,23 +23,25 @@ Result<Findings> show_clips(io::Disk& disk, const std::string& label, Window win
 // Checks every checksum and that no record or segment is missing, and sums up each boot.
 Result<Findings> verify(io::Disk& disk, std::ostream& out, Window window = {});
 
+// Each header has a cell in quotes, since DuckDB expects quotes only if its first rows have some.
+
 // A row for each tick, or for each candidate of an unconfirmed one.
 Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out);
 inline constexpr std::string_view kCsvHeader =
     "time,robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed,person,"
-    "site\n";
+    "\"site\"\n";
 // A row for each task that was current, or whose plans drove, in the window.
 Result<Findings> export_tasks(io::Disk& disk, Window window, std::ostream& out);
 inline constexpr std::string_view kTasksHeader =
-    "started,ended,site,robot,boot,name,instruction,outcome,models,persons,model_s,person_s,metres,"
-    "instruction_ids\n";
+    "started,ended,\"site\",robot,boot,name,instruction,outcome,models,persons,model_s,person_s,"
+    "metres,whole,instruction_ids\n";
 // A row for each stop that odometry timed.
 Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out);
 inline constexpr std::string_view kStopsHeader =
-    "time,robot,boot,tick,from_v,from_w,took_ms,braking_ms,too_slow,site\n";
+    "time,robot,boot,tick,from_v,from_w,took_ms,braking_ms,too_slow,\"site\"\n";
 // A row for each pose, and for each reading of odometry.
 Result<Findings> export_track(io::Disk& disk, Window window, std::ostream& out);
-inline constexpr std::string_view kTrackHeader = "time,robot,boot,x,y,yaw,v,w,site\n";
+inline constexpr std::string_view kTrackHeader = "time,robot,boot,x,y,yaw,v,w,\"site\"\n";
 // A line of JSON for each kept frame. It names the JPEGs, which go to `save`.
 using Save = std::function<Result<>(const std::string& name, const std::string& bytes)>;
 Result<Findings> export_frames(io::Disk& disk, Window window, std::ostream& out, const Save& save);

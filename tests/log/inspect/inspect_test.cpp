@@ -220,16 +220,21 @@ TEST_F(Afternoon, ATasksOutcomeIsUnknownUnlessItsOwnEndIsLogged) {
   drive.run(10s);
   ASSERT_TRUE(disk.remove(std::next(rig::files_of(disk).begin())->first));
   EXPECT_THAT(export_tasks(disk, {}, out)->damage, Not(IsEmpty()));
-  EXPECT_THAT(lines_of(out),
-              testing::ElementsAre(HasSubstr("go to bay 4,unknown,"),
-                                   HasSubstr("Z,,,pickers:7,000000000000b001,,ends in the lost "
-                                             "segment,unknown,"),
-                                   HasSubstr("long \uFFFD,done,"), HasSubstr("fails,unknown,")));
+  EXPECT_THAT(
+      lines_of(out),
+      testing::ElementsAre(AllOf(HasSubstr("go to bay 4,unknown,"), testing::EndsWith(",1,[1]")),
+                           HasSubstr("Z,,,pickers:7,000000000000b001,,ends in the lost "
+                                     "segment,unknown,"),
+                           AllOf(HasSubstr("long \uFFFD,done,"), testing::EndsWith(",0,[4]")),
+                           HasSubstr("fails,unknown,")));
   out.str("");
   EXPECT_THAT(export_tasks(disk, {kAfternoon + 36min, kAfternoon + 37min}, out).value(), IsSound());
   EXPECT_THAT(lines_of(out),
               testing::ElementsAre(AllOf(testing::StartsWith("2026-03-09T14:19:09.9"),
                                          HasSubstr(R"(,open,"[""policy-7""]",[],60.02,0.00,)"))));
+  out.str("");
+  ASSERT_TRUE(export_tasks(disk, {kAfternoon + 55min, kAfternoon + 56min}, out));
+  EXPECT_THAT(lines_of(out), testing::ElementsAre(HasSubstr(",open,")));
 }
 
 // The messages by channel. tools/mcap checks the rest of the file, with the format's own reader.

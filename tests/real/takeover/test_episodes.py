@@ -57,15 +57,17 @@ def test_tasks_have_their_site_outcome_and_drivers_and_become_episodes(python, s
         "--leash", LEASH, cwd=site.folder)
 
     assert ask("SELECT instruction, outcome, models::VARCHAR[], persons::VARCHAR[] "
-               "FROM 'set/tasks.csv' WHERE ended > started AND site = 'leeds'") == [
+               "FROM 'set/tasks.csv' WHERE ended > started AND whole = 1 AND site = 'leeds'") == [
         ['to "dock", é\n4', "done", ["nav/1"], ["ana"]], ["a", "interrupted", ["nav/1"], []],
         ["b", "cancelled", ["nav/1"], []], ["a", "dropped", ["nav/1"], []],
         ["c", "dropped", ["nav/1"], []]]
     [[metres]] = ask("SELECT sum(metres) FROM 'set/tasks.csv'")
     assert metres == pytest.approx(robot.metres(), rel=0.05)
-    site.leash("log", "export", "archive", "--track", "track.csv")
-    for table in "set/commands.csv", "set/frames.jsonl", "track.csv":
+    site.leash("log", "export", "archive", "--track", "track.csv", "--csv", "ticks.csv")
+    for table in "ticks.csv", "set/frames.jsonl", "track.csv":
         assert ask(f"SELECT DISTINCT site FROM '{table}'") == [["leeds"]]
+    assert ask("SELECT DISTINCT typeof(y), typeof(w) FROM 'track.csv'") == [["DOUBLE", "DOUBLE"]]
+    assert ask("SELECT Quote FROM sniff_csv('ticks.csv')") == [['"']]
     assert ask("SELECT driver, person, model_version, task_name, outcome, "
                "sign(median(action[3][1])) FROM 'set/table.jsonl' "
                "WHERE task_name != '' AND driver != 'nobody' GROUP BY ALL ORDER BY 1") == [
