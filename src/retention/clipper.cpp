@@ -102,8 +102,7 @@ bool Clipper::charge_to_recordings(const Shot& shot, std::size_t goal_bytes) {
   ordered_frame_bytes_.add(static_cast<double>(bytes), ordered_frame_bytes_.get() > 0 ? 32 : 1);
   if (shot.captured >= next_look_at_room_) {
     next_look_at_room_ = shot.captured + kLookAtRoomPeriod;
-    has_room_to_record_ =
-        shelf_.has_room_to_record(wanted_from_);
+    has_room_to_record_ = shelf_.has_room_to_record(wanted_from_);
   }
   if (!has_room_to_record_) return false;
   const auto payer = std::ranges::find_if(

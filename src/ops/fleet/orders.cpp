@@ -30,8 +30,9 @@ std::string recording_in_words(const InForce& one) {
     words += fmt::format(", so it ends after about {} more of work", rough_time(all.longest_s));
   if (all.ended > 0) words += fmt::format(". It has ended on {}", counted(all.ended, "robot"));
   if (all.waiting == 0) return words + '.';
-  return fmt::format("{}. It is PAUSED on {}, until clips are archived or moved away, or the disk has room.",
-                     words, counted(all.waiting, "robot"));
+  return fmt::format(
+      "{}. It is PAUSED on {}, until clips are archived or moved away, or the disk has room.",
+      words, counted(all.waiting, "robot"));
 }
 
 std::string count_in_words(const InForce& one) {

@@ -143,5 +143,5 @@ def test_what_0_4_0_stored_opens_whole(make_site, name):
     assert verify(site, stored / name)[0] == RECORDED
     assert site.leash("log", "export", stored / name, "--csv", "rows.csv").returncode == RECORDED
     header, rows = gzip.decompress((stored / f"{name}.csv.gz").read_bytes()).split(b"\n", 1)
-    with_no_person = header + b",person,site\n" + rows.replace(b"\n", b",,\n")
+    with_no_person = header + b',person,"site"\n' + rows.replace(b"\n", b",,\n")
     assert (site.folder / "rows.csv").read_bytes() == with_no_person

@@ -31,6 +31,9 @@ def test_a_log_of_the_preview_opens_whole(make_site, name):
     for table in "ticks", "track":
         with gzip.open(STORED / f"{table}.csv.gz", "rt") as old, open(site.folder / table) as new:
             for before, after in zip(csv.DictReader(old), csv.DictReader(new), strict=True):
+                if table == "track":  # Its numbers have since gained a point.
+                    after |= {key: re.sub(r"\.0$|\.(?=e)", "", after[key])
+                              for key in ("x", "y", "yaw", "v", "w")}
                 assert before.items() <= after.items()
     assert "wet floor" in site.leash("log", "show", log).stdout
     clips = site.leash("log", "clips", log).stdout

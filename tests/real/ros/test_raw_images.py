@@ -35,7 +35,7 @@ def test_raw_images_drive_and_a_mark_keeps_a_clip(site, fast):
     robot.camera.do("set", "format", b"bayer_rggb8".hex())
     assert wait_for(lambda: 'its encoding is "bayer_rggb8"' in robot.said(), 20) and robot.rests()
     site.leash("log", "export", robot.log, "--track", "track.csv")
-    assert ",,,,0.5,0\n" in (site.folder / "track.csv").read_text()
+    assert ",,,,0.5,0.0,\n" in (site.folder / "track.csv").read_text()
 
 
 def test_the_halt_that_the_bridge_starts_under_keeps_no_clip(site):
