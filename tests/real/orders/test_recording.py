@@ -54,3 +54,15 @@ def test_status_tells_of_an_incident_that_the_budget_left_without_a_clip(site):
     assert wait_for(lambda: bytes_of_clips(robot.log) > 300_000, 30)
     robot.do("robot.mark('second')")
     assert wait_for(lambda: "lacks 1 clip" in site.status().stdout, 30)
+
+
+def test_a_robot_obeys_more_orders_to_record_than_it_reports_on(site):
+    def standings():
+        return [order["standing"] for order in json.loads(site.status("--json").stdout)["orders"]]
+
+    desk = Desk(site)
+    serve(site)
+    site.robot(log="keep_days = 1").drives()
+    for _ in range(5):
+        desk.give("record", 50, "--all")
+    assert wait_for(lambda: standings() == ["obeyed"] * 5, 30), standings()
