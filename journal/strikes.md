@@ -66,11 +66,17 @@ A fixed short bar fails too: a model that loads for 2 minutes would lose five GP
 Only a relay knows a robot's limits, and only a pod knows which GPU made a plan. So the relay reports the request, and the pod sets aside a GPU with a third of its last plans reported, if another has few.
 With one such GPU of five, jolts fell to 0.03 a metre, from over 0.1. A relay that lies needs a third of a GPU's rows for this, and costs the pod one GPU.
 
-## Not in the product
+## Servers that share one GPU
 
-[A patch](paths/shared-gpu.patch) holds two changes, on which a third of the simulated suites had yet to run.
+Six servers whose 120 ms models share a GPU by time slices each take 720 ms. The relay's probes kept all six busy, so no call was ever in time again.
+While no server does well, the relay now rests all but one for a single call, 2 s into the spell and then ever more rarely. If that call is quick twice, with a jam between, the others rest for 15 s to 2 minutes.
 
-- **Every hung call counts as an outage.** Today a hang is left out once its robot has driven on. So a model with a heavy tail seems sound, and the search's `recovery` seed 203 bars an innocent robot for two slow calls in a row.
-- **Servers that share one GPU** slow each other until every call is late, and their probes keep it so. The patch rests all but one server for a call, and for longer if that twice ends a jam.
-  With real processes on a loaded host, the fleet then drove 0.91 m/s against 1.12 on one server, where it drives 0.00 today. In virtual time, 24 runs of 3 to 12 servers kept 73 to 95%.
-  Servers can also settle where they are slow but in time, at a quarter to a third of the pace. The patch does not find that.
+| | before | after |
+| --- | --- | --- |
+| eight robots on six such servers, as real processes on a loaded host: m/s, against 1.29 on one server | 0.00 to 0.05 | 1.04 |
+| in virtual time, 24 runs of 3 to 12 servers: share of one server's pace | | 73 to 95% |
+
+**The cost** falls on a true slow spell that ends during such a rest. Spells of 6 and 15 s end just then, and their fleets lost 13 and 11% of the next 8 s, as means of ten seeds. Three fleets lost nothing after spells of 20 s.
+
+Servers can also settle where they are slow but in time, at a quarter to a third of the pace, and the relay does not find that. The same trial would find it, but would then also stop every fleet whose model has merely slowed.
+Nor does the relay look while it has a pod.

@@ -21,8 +21,8 @@ void Probes::sweep(Instant now) {
   for (const Tier& tier : pool_.tiers()) usable += tier.slots();
   most_are_out_ = pool_.is_short() && 2 * usable <= pool_.slots({});
   for (ServerLink& server : pool_.servers()) {
-    if (!server.serving(now)) continue;
-    const bool due = server.idle() > 0 && is_due(now, server);
+    if (!server.serving(now) || pool_.jam.rests(server)) continue;
+    const bool due = server.idle() > 0 && (pool_.jam.awaits_call() || is_due(now, server));
     server.due_for_probe = due ? std::min(server.due_for_probe, now) : kNever;
     // Robots whose frames are slow for the model could take every probe that falls due.
     // A lone slot is kept for that probe.
