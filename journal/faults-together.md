@@ -33,7 +33,7 @@ The seeded search and the sites' check found each of these only once all rules w
 
 | symptom | cause | remedy |
 | --- | --- | --- |
-| After a slow spell, most servers stayed unused for good: 4 of 6 seeds, and 2 of 6 before the new rules | The spell's own probes had used the budget up | An idle pool is probed outside that budget. All 8 seeds that were then run recovered |
+| After a slow spell, most servers stayed unused for good: 4 of 6 seeds, and 2 of 6 before the new rules | The spell's own probes had used the budget up | The budget is refilled when a spell ends. Without that, 2 seeds of 10 drove under half as far in the next 8 s |
 | While a site split for want of processor time, robots moved twice | A busy relay took its own backlog for stalls of its machine, so the new cells ranked last | A backlog is no stall |
 | A sound robot was barred after relays failed | Each change of relay renewed its strike | A ticket carries a strike only for the first half of its life, and the next relay keeps it for as long |
 | A sound robot was barred on a model with a long tail | Two slow calls in a row counted as two hangs | A task that the model has answered is barred at its third hang. That costs one more GPU where the task is at fault |

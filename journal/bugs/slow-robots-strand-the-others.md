@@ -19,8 +19,8 @@ of 375 ms. Counting late probes toward the three let 17 useless servers cost a f
 (`useless-servers`, seed 10), so only those of a robot that no server can serve count.
 
 The 8 s turned out to need no change at all. Before this one, that fleet came back slowly from its slow spell on 3 seeds of 8. With the further probe on
-servers of one slot it did so on 2, one of which is the check's. With four slots to a server it did so on none. The cause is not traced, and
-tests/known-bugs/relay/long-slow-spell-outlasts-itself.py shows it.
+servers of one slot it did so on 2, one of which is the check's. With four slots to a server it did so on none. The spell's own probes
+had used the retry budget up, which is now refilled when a spell ends. `Recovery.ALongSlowSpellLeavesNoDebtOfProbes` tests that.
 
 **Test.** `RobotsWhoseFramesAre/SlowForTheModel.*`.
 

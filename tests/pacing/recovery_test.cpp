@@ -83,6 +83,18 @@ TEST(Recovery, OtherServersAreProbedWhileTheOnlyQuickOneIsStuck) {
                              0.95);
 }
 
+TEST(Recovery, ALongSlowSpellLeavesNoDebtOfProbes) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 30
+    duration_s = 8
+    relays.count = 2
+    limits.expire_after_ms = 1500
+    robots = [{count = 40, trip_m = [200, 300], frame_kb = 2}]
+    servers = [{count = 32}]
+    faults = [{at_s = 10, for_s = 20, kind = "slow", target = "pool", factor = 3}])",
+                             0.65);
+}
+
 TEST(Recovery, FramesThatSeemTooLateForEverySlotAreStillProbes) {
   expect_fresh_on_every_seed(R"(
     warmup_s = 20

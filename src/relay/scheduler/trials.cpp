@@ -72,15 +72,6 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
   return nullptr;
 }
 
-// A spell has passed, and its whole tier idles for a pace that it may no longer have. The probes of
-// that spell have used the budget up.
-bool is_left_idle(Instant now, const ServerLink& server, const Pool& pool) {
-  const Instant recovered = pool.health.recovered();
-  return server.tier != nullptr && server.tier->in_use < now - kUsualTrialPeriod &&
-         recovered > now - kLongestTrialPeriod &&
-         (server.called() < recovered || server.record.mending());
-}
-
 }  // namespace
 
 // Even a robot that is too late for every server sends a frame, to show that it no longer is.
@@ -139,18 +130,17 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
         (needs_fallback && due.model_version() == robot.profile().fallback_version());
     // No turn counts on a server that has no tier, or gains much from a pool that is too slow.
     return suits && robot.standing.strikes.may_call(now, due, pool) &&
-           (due.tier == nullptr || pool.health.slow_spell() || is_left_idle(now, due, pool) ||
+           (due.tier == nullptr || pool.health.slow_spell() ||
             pool.retries.allows(now, *due.tier, due.called()));
   };
   for (int copies = 0; copies < kMostCopies; ++copies) {
     ServerLink* server = pool.probes.take(now, may_probe);
     if (server == nullptr) server = take_shunned(now, robot, pool);
     if (server == nullptr) return;
-    const bool is_free = is_left_idle(now, *server, pool);
     send_request(now, *server, robot, {.call = server->begin_call(), .probe = true});
     if (server->tier != nullptr) {
       server->tier->file(*server);
-      pool.retries.spend(*server->tier, is_free ? 0 : 1);
+      pool.retries.spend(*server->tier);
     }
     counts.add(Event::kProbed);
     // One that is merely unused can wait for another frame.

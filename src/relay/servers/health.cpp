@@ -134,7 +134,10 @@ void Health::judge(Instant now, ServerLink& server, const Job& job, Outcome outc
     const bool could_mend = breaker.was_wrong() ? breaker.out() : has_been_of_use(server);
     const bool in_spell =
         breaker.failures() >= kFailuresOfASpell || (slow_spell_ && server.record.given_up());
-    if (could_mend && in_spell) recovered_ = now;
+    if (could_mend && in_spell) {
+      recovered_ = now;
+      pool_.retries.on_spell_ended();
+    }
     breaker.add_success(now);
     server.last_timely = std::max(server.last_timely, job.sent);
   }

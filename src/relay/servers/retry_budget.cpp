@@ -28,8 +28,8 @@ bool RetryBudget::has_spare_slot(const Tier& tier) {
 
 void RetryBudget::earn(Duration elapsed, double slots) {
   const double rate = kRetryShare * std::max(1.0, slots);
-  credit_s_ =
-      std::min(credit_s_ + rate * to_seconds(elapsed), std::max(kLeastSavingsS, rate * kSavedForS));
+  most_s_ = std::max(kLeastSavingsS, rate * kSavedForS);
+  credit_s_ = std::min(credit_s_ + rate * to_seconds(elapsed), most_s_);
 }
 
 bool RetryBudget::allows(Instant now, const Tier& tier, Instant tried) {

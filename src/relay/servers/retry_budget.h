@@ -13,6 +13,8 @@ class RetryBudget {
   static bool has_spare_slot(const Tier& tier);
   // The relay has had so many `slots` for the time that has `elapsed`.
   void earn(Duration elapsed, double slots);
+  // The spell's own probes have used the budget up, and each server's pace must be learnt anew.
+  void on_spell_ended() { credit_s_ = most_s_; }
   // Whether a retry may go to the tier, for something that was last `tried` then. While time is
   // short, that which has waited longest goes first.
   bool allows(Instant now, const Tier& tier, Instant tried);
@@ -24,6 +26,7 @@ class RetryBudget {
 
  private:
   double credit_s_ = 1;
+  double most_s_ = 1;
   // Of those that ask: when the one that has waited longest was tried, and when it last asked.
   Instant first_tried_ = kNever;
   Instant first_asked_ = Instant::min();
