@@ -92,8 +92,7 @@ void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer
   while (const std::optional<Job> job = server.next_overdue(now)) {
     parts_.delivery.on_overdue(now, server, *job);
   }
-  give_up(now, server, server.take_swallowed(now));
-  give_up(now, server, server.take_missing(offer));
+  give_up(now, server, server.take_missing(now));
   parts_.scheduler.on_offer(now, server);
 }
 
