@@ -222,7 +222,25 @@ These seeds are new. The smooth fleets also gained from other changes, such as s
 - **The region** has not been run since the changes above. One group of pickers at the largest site had the wait of 6.5 s, and no other group's passed 4.2.
 - **`batching`** lost 12% on that seed, of which about 3 are the luck of the model's tail. On the seeds that were tuned on, it lost 4 to 6%.
 - **The far sites** drive 72% of one LAN's metres, and miss their aim. The first table's fleet was too easy: its model could cancel, and its robots had quick cameras.
-  This one has a 40 ms camera and a 10 ms sync, and 505061d9 drives 58% on it. A quarter of the pods' work drives nothing, against 14% on the LAN. That has not been traced.
+  This one has a 40 ms camera and a 10 ms sync, and 505061d9 drives 58% on it. A quarter of the pods' work drives nothing, against 14% on the LAN.
+
+### What stands in the far sites' way
+
+These are means of two seeds. A plan must start within 500 ms of its frame, whatever its expiry, and the model takes 350 of those.
+
+| 120 robots, 50 GPUs | metres | share of the LAN's | GPUs busy | of their work, in vain |
+| --- | --- | --- | --- | --- |
+| one LAN, whole slots | 1.83 | | 98% | 15% |
+| twelve sites, pods of 10, 1 ms away | 1.58 | 86% | 86% | 16% |
+| the same, 30 ms away | 1.31 | 71% | 84% | 26% |
+| the same robots at one site, 30 ms away | 1.34 | 73% | | |
+| twelve sites, one pod of 50 | 1.43 | 78% | | |
+| pods of 10 that admit three tenths more; seven tenths | 1.39; 1.41 | 76%; 77% | | |
+
+The path alone makes 11% more of the calls late, which leaves about 87% even for GPUs that never idle. No row has time to wait, so a pod of ten turns a quarter of its rows away while it idles for a sixth of its time.
+The number of sites costs almost nothing. Admitting more fills the gaps, at the price of up to a fifth more stops, and still misses the aim, so it was left out.
+
+`batching` without its tail drove 13.25 m in pods against 14.18 on lone GPUs. [Refusing at once](restarts.md#skipping-frames-in-place-of-turns) gave 13.15, and 13.49 with a longer wait for every row, which cost a rough ride on a quicker model 2%.
 
 ## Where the GPUs' time goes
 

@@ -46,3 +46,46 @@ With no fault, seed 1 loses 21 m in 30 s on 12 GPUs, 242 on 11 and 609 on 10. Af
 - **Leaving the 32 batches to real calls that hold each frame twice** ([the patch](paths/probation-in-service.patch)) gave 83 m in place of 200, but weakens the proof.
   In 86% of those batches both robots had nearly the same plan, so a trade of their rows would not have shown. A server that joins early still counts such batches, between its trials.
 - **No trial while real batches do show trades** gained nothing after a power cut: 585 m against 586.
+
+## Skipping frames in place of turns
+
+A later trace of the rolling restart, row by row, found that most of the metres went to how the pool met its shortage, and not to the shortage.
+A site that is a tenth short for 4 s need only skip a frame now and then, which a smooth ride's slack nearly hides. Four rules did worse.
+
+| the rule | what it did | now |
+| --- | --- | --- |
+| Credit fell with the GPU, and the governor then cut it further. | Relays ended turns, so robots stood for up to 4 s while the pod had room again. | For 6 s the pod lends the absent share too, at its highest fill. |
+| A row went back after 40 to 55 ms. | The robot heard too late for its next frame, so each refusal cost two frames: 0.13 m in place of about 0.02. | The pod foresees when its GPUs fall free, and refuses the row as it comes. A row that it takes may wait twice as long. |
+| The next frame had no more claim than any other. | Two refusals in a row brought the robot to rest. | That frame goes first. |
+| Rows beyond a relay's credit were left out of the load. | The pod that refused them seemed the emptier. It drew 10 slots of asks onto 4 GPUs, while the other had 2 on 7. | They count in the load that this relay hears, and no other. |
+
+These are means of seeds 1 to 8, which the rules were tuned on, in a build with a switch for each. Differences under 15 m are noise.
+
+| | metres lost | robots at rest | worst gap, ms |
+| --- | --- | --- | --- |
+| before | 178 | 61 | 3,880 |
+| refusing at once, by itself | 174 | 67 | 4,540 |
+| the credit and the longer wait, with late refusals and moves | 100 | 26 | 1,080 |
+| the credit, refusing at once, and going first | 116 | 29 | 900 |
+| those, and the longer wait | 83 | 20 | 980 |
+
+The last rule of the first table came later, on a build in which a frame may try a second pod. On six of those seeds it took 131 m to 105, where that build lost 196 without any of the four.
+The cost is jolts: the roll has about twice as many. A skipped frame has also crossed the radio in vain.
+
+**All of this applies only while relays ask for at most a fifth more than the pod has or expects back.** Without that bound, a GPU's death in a pool that was half short took it from 10.9 m for each server-second to 6.5.
+The longer wait by itself cost such a pool 8% with no fault. Going first cost `cold-start` 30 m, so batches of under three rows keep the old rules.
+
+| also tried | result |
+| --- | --- |
+| A refused robot thinks of another pod at once | 17 m less in the roll, but twelve sites on a slow model lost 6%, as their robots herded. |
+| Refused rows do not count in the governor's load | Short pools drove 3% further with twice the jolts. |
+| `ride = "furthest"` throughout | It lost 377 m, since a sparser stride costs a tenth of the speed all the time. |
+
+### What is left
+
+Seeds on which about 120 robots move lose under 60 m. Those with 140 lose 130 to 200: they need 525 rows a second, and the 11 GPUs that the roll leaves give about 490.
+Only a shorter proof would change that. A robot whose batch meets the model's tail in such a pool still comes to rest.
+
+After a power cut, seed 3 loses 228 m in the first two seconds, in which nothing is up, 355 in the next four, and 21 after that. In those four seconds each GPU gives half its time to its 32 checked batches,
+and answers 14 rows a second in place of 46. Trials without a pause end a second sooner, and lost 620 m against 661 in that build. But every small fleet would then stand through its first 2.5 s, so that was left out.
+Lending only the half that trials leave gained nothing. The 32 batches take 2.5 s of every GPU however they are laid out, so the target needs a weaker proof.
