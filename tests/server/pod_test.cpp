@@ -293,6 +293,15 @@ TEST_F(PodTest, ThatIsFullSendsFramesBackAtOnceButSeldomTwoOfOneRobot) {
   EXPECT_EQ(twice, 0);
 }
 
+// Otherwise the pod that refuses a relay's rows would draw yet more of its robots.
+TEST_F(PodTest, TellsARelayThatIsOverItsCreditAHigherLoadAndNoOtherRelay) {
+  south_.each_s = 250;
+  run_for(5s);
+  EXPECT_GT(south_.offer.credit().load(), 1.4);
+  EXPECT_LT(north_.offer.credit().load(), 1.2);
+  EXPECT_GT(north_.count(wire::Answer::ANSWERED), 300);
+}
+
 TEST_F(PodTest, OneSitesBadFramesSpoilFewBatchesAndNoWordOfThemLeavesItsSite) {
   south_.spoilt_robots = 3;
   run_for(5s);
