@@ -79,6 +79,7 @@ The longer wait by itself cost such a pool 8% with no fault. Going first cost `c
 | --- | --- |
 | A refused robot thinks of another pod at once | 17 m less in the roll, but twelve sites on a slow model lost 6%, as their robots herded. |
 | Refused rows do not count in the governor's load | Short pools drove 3% further with twice the jolts. |
+| A row that goes back at once is not charged to its relay | 88 m against 94, which is noise, and a relay beyond its credit cost its neighbour 3% more rows. |
 | `ride = "furthest"` throughout | It lost 377 m, since a sparser stride costs a tenth of the speed all the time. |
 
 ### What is left

@@ -137,6 +137,7 @@ class Pod final : public Logic, private Gpu::Owner {
     if (overdrawn && !has_room) tab.meter.on_refused(rack_.price_of(planned));
     std::optional<Row> row = admit(now, from, request, has_room);
     if (!row) return;
+    if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
     if (!overdrawn && !alone) rack_.on_planned(planned);
 
     const Instant useless = std::min(row->useless, row->wanted_until);
@@ -154,7 +155,6 @@ class Pod final : public Logic, private Gpu::Owner {
       }
       seat.gives_up = seat.lingers_until;
     }
-    if (!overdrawn) tab.meter.charge(rack_.price_of(planned));
     tab.held[request.id()] = kNever;
     const PodRow& queued =
         queue_.add({std::move(*row), from.link(), seat, doubted, vouched_since(now, request)});
