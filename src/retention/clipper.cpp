@@ -18,6 +18,12 @@ constexpr std::size_t kLargestWrite = 1'000'000;
 constexpr std::size_t kMostIncidentBytes = 16'000;
 constexpr Duration kLookAtRoomPeriod = 1s;
 
+// Far longer than a frame waits for its write, unless the clock has been set meanwhile.
+bool is_of_another_clock(const log::Image& image, WallTime wall) {
+  return image.has_unix_us() &&
+         std::chrono::abs(WallTime(Duration(image.unix_us())) - wall) > 5 * log::kLongestClipFile;
+}
+
 std::string block_of(const log::Image& image) {
   return log::encode_block(image.SerializeAsString());
 }
@@ -130,8 +136,12 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
   if (now < next_write_ && !ending && !owes_a_whole_write()) return false;
   next_write_ = now + kClipWritePeriod;
   budget_.tend(now, wall, ending);
-  // Readers go by the time in a file's name, so a clock that is set also starts a new one.
-  const bool is_aged = file_ && std::chrono::abs(wall - file_made_) >= log::kLongestClipFile;
+  // Readers go by the time in a file's name, so a clock that is set also starts a new one, and the
+  // frames from before that go in a file of their own time.
+  const auto next = next_owed();
+  const bool is_earlier = next != held_.end() && is_of_another_clock(next->shot.image, wall);
+  const WallTime date = is_earlier ? WallTime(Duration(next->shot.image.unix_us())) : wall;
+  const bool is_aged = file_ && std::chrono::abs(date - file_made_) >= log::kLongestClipFile;
   const bool is_incident = !held_.empty() && held_.front().shot.captured <= until_;
   if (!file_ && is_incident && clip_bytes_ + shelf_.file_bytes() > settings_.disk_bytes) {
     until_ = Instant::min();
@@ -139,14 +149,18 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
     return fail("it has filled clips_mb, and so ends early; raise clips_mb");
   }
   std::size_t ordered_bytes = 0;
-  std::string blocks = is_aged ? "" : take_blocks(ordered_bytes);
+  std::string blocks;
+  if (!is_aged) {
+    blocks = !is_earlier ? std::exchange(incidents_, {}) : file_ ? "" : incidents_;
+    add_frames(date, blocks, ordered_bytes);
+  }
   const bool has_all = now - kLastFrameComesWithin > std::max(until_, last_ordered_);
   const bool is_over = is_aged || (!owes_a_frame() && (ending || has_all));
   if (blocks.empty() && (!file_ || !is_over)) {
     std::ignore = shelf_.leave_room();
     return false;
   }
-  if (!file_) file_made_ = wall;
+  if (!file_) file_made_ = date;
   const bool closes = is_over || file_bytes_ + blocks.size() + kLargestWrite > shelf_.file_bytes();
   if (closes) {
     log::Image end;
@@ -166,17 +180,17 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
 Result<> Clipper::write(Instant now, WallTime wall, const std::string& blocks,
                         std::size_t ordered_bytes) {
   TRY(shelf_.leave_room());
-  if (!file_) file_ = TRY(shelf_.create(wall));
+  if (!file_) file_ = TRY(shelf_.create(file_made_));
   file_bytes_ += blocks.size();
   budget_.spend(now, wall,
                 blocks.size() - ordered_bytes + (ordered_bytes > 0 ? 0 : log::kBytesForSync));
   return file_->append(blocks).and_then([&] { return file_->sync(); });
 }
 
-std::string Clipper::take_blocks(std::size_t& ordered_bytes) {
-  std::string blocks = std::exchange(incidents_, {});
+void Clipper::add_frames(WallTime date, std::string& blocks, std::size_t& ordered_bytes) {
   while (blocks.size() < kSyncBytes && owes_a_frame()) {
-    const auto next = std::ranges::find_if(held_, std::bind_front(&Clipper::is_owed, this));
+    const auto next = next_owed();
+    if (is_of_another_clock(next->shot.image, date)) return;
     const bool is_ordered = next->is_ordered;
     Shot shot = take(next);
     const std::uint64_t goal = shot.image.goal_digest();
@@ -186,7 +200,10 @@ std::string Clipper::take_blocks(std::size_t& ordered_bytes) {
     blocks += block;
     ordered_bytes += is_ordered ? block.size() : 0;
   }
-  return blocks;
+}
+
+std::deque<Clipper::Held>::iterator Clipper::next_owed() {
+  return std::ranges::find_if(held_, std::bind_front(&Clipper::is_owed, this));
 }
 
 bool Clipper::is_owed(const Held& one) const {

@@ -92,7 +92,8 @@ class Clipper {
   [[nodiscard]] bool owes_a_whole_write() const;
   Shot take(const std::deque<Held>::iterator& one);
   void forget_before(Instant captured);
-  std::string take_blocks(std::size_t& ordered_bytes);
+  void add_frames(WallTime date, std::string& blocks, std::size_t& ordered_bytes);
+  std::deque<Held>::iterator next_owed();
   Result<> write(Instant now, WallTime wall, const std::string& blocks, std::size_t ordered_bytes);
 
   ClipSettings settings_;

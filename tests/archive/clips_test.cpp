@@ -303,6 +303,22 @@ TEST_F(Clips, ARecordingKeepsEachFrameOfWorkUpToItsBudgetThroughRestarts) {
   EXPECT_TRUE(halt()) << "the savings are whole";
 }
 
+TEST_F(Clips, ASpanFindsItsFramesOnBothSidesOfAStepOfTheClock) {
+  const auto frames_between = [&](WallTime from, WallTime to) {
+    return log::ImageIndex::make(card_, from, to)->between(from, to).size();
+  };
+  boot();
+  film(5s);
+  const WallTime before = wall();
+  clock_ahead_ += 1h;
+  const WallTime after = wall();
+  film(2s);
+  ASSERT_TRUE(mark());
+  film(15s);
+  EXPECT_EQ(frames_between(before - 5s, before), 5s / kFramePeriod);
+  EXPECT_EQ(frames_between(after, after + 12s), 12s / kFramePeriod);
+}
+
 TEST_F(Clips, ARecordingPaysForAGoalImageOnceForEachFile) {
   goal_ = std::make_shared<const std::string>(225'000, 'g');
   boot();
