@@ -32,12 +32,32 @@ The first row was measured alone, on a loaded machine. The rest were measured on
 | the worst robot's lag, in a run of 80 s | 80 s | 34 to 38 s |
 | a backlog of 3,500 robots | 16.5 MB/s | 105, 124 and 126 MB/s |
 
-## What stands in the way of 200 MB/s
+## Toward 200 MB/s
 
-The four cores are full, and two thirds of their time is outside the kernel. The largest part is the one parse that is left. It looks for damage, and finds the last anchor for the manifest's time. A scan of the blocks' CRCs would find
-what a bad card does, and the time could come from the tail. Meanwhile the loop competes with 64 disk threads, and some handshakes time out. Crowding should go by the wait for a disk thread, and not by the count of sessions.
+Parsing each segment took 38% of the archive's time. The archive now checks every block's CRC, and parses only the last eighth, for the manifest's time. Anything odd gets the whole parse. So a gap between intact blocks
+no longer gives a warning as it arrives, though `verify` finds it. The archive also gathers up to eight pieces before it wakes a disk thread.
 
-The load leaves out the five old segments that the archive reads back with each new one. A study put those at 74 ms for each new segment after six days, which would be 2.4 more cores.
+These are the archive's milliseconds of processor for each MB, with 800 robots behind. The machine's load was 60 to 90 on 32 cores, so they are rough.
+
+| | two runs | memory |
+| --- | --- | --- |
+| before | 25, 38 | 110 MB |
+| gathering alone | 26, 27 | 180 MB |
+| both | 21, 16 | 185 MB |
+
+The gain of gathering is within that noise. **200 MB/s has not been shown.** It needs 20 ms a MB or less on four free cores, and none were free: with 3,300 robots the archive got 1.7 cores, and took 64 MB/s. The most that it took
+was 104 MB/s, which was all that 1,500 robots offered. The one loop thread has a third of the work, so it would fill at about 150 to 190 MB/s. A loop for each core is the next step.
+Crowding should also go by the wait for a disk thread, and not by the count of sessions.
+
+With the six read-backs that a robot asks for after each segment, 26 MB/s of sealed segments took 0.94 cores.
+
+## The robot's side
+
+| problem | change | evidence |
+| --- | --- | --- |
+| Only a robot that kept clips learnt that its line was thin. | A hook of its own tells the uploader, and only while the robot has a task, so a parked robot sends its backlog. The kernel paces each piece. | At 1 Mbit/s with 10 kB frames and a backlog, a robot with no clips drove 16.6 m in 50 s, and then 25.0 of 25. The two changes were measured only together. |
+| With its Wi-Fi dead, a robot drove on its modem and archived nothing. So did one on a path that drops marked packets. | A call tries the routes' way, then each interface, and then all again with no mark, for 4 s each. | Both are tests on real processes, which fail without it. |
+| In a refill, up to two old segments went before the open one. | The open one goes first, and last again. | The first version forgot to look for a loss if the call then broke off. The test that loses each reply in turn caught that. |
 
 ## Not chosen
 
