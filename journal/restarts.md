@@ -82,6 +82,21 @@ The longer wait by itself cost such a pool 8% with no fault. Going first cost `c
 | A row that goes back at once is not charged to its relay | 88 m against 94, which is noise, and a relay beyond its credit cost its neighbour 3% more rows. |
 | `ride = "furthest"` throughout | It lost 377 m, since a sparser stride costs a tenth of the speed all the time. |
 
+### Results of those rules
+
+No seed here was tuned on. *Before* is 7f75f6b3. *After* is 43c0c346 for the first seeds and a slightly earlier build for the second, and also has other changes to relays and pods. Each cell has the mean metres lost, their range, and the robots brought to rest.
+
+| fault; aim | seeds 9201 to 9204, before | after | seeds 9411 to 9414, before | after |
+| --- | --- | --- | --- | --- |
+| `gpus-roll`; 40 | 107 (27 to 240); 40 | **47** (3 to 115); 12 | 60 (34 to 92); 16 | 21 (6 to 36); 5 |
+| `gpu-kill`; 6 | 6.9 (1 to 13); 0.8 | **8.1** (0 to 32); 0 | 7.5 (3 to 13); 0.2 | 2.0 (0 to 6); 0.2 |
+| `cold-start`; 540 | 633 (589 to 689) | **631** (572 to 685) | 591 (548 to 675) | **598** (527 to 651) |
+
+The roll's worst gap fell from 3,880 ms to 580. The one `gpu-kill` that lost 32 m has 136 robots on the move, and lost them from its eighth second on, once the pod had ceased to lend the dead GPU's share.
+
+On the second seeds, 24 small sites on 20 GPUs went from 10.97 m and 0.35 jolts to 11.05 m and 0.45 jolts, where 0.4 is the aim. On two other seeds these rules took that fleet from 0.45 jolts to 0.49, so most of the rise has another cause.
+On the second seeds too, the twelve far sites drove 73% of a LAN's metres, and `batching` lost 8% in pods.
+
 ### What is left
 
 Seeds on which about 120 robots move lose under 60 m. Those with 140 lose 130 to 200: they need 525 rows a second, and the 11 GPUs that the roll leaves give about 490.
