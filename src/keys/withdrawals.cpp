@@ -79,6 +79,12 @@ void HeardWithdrawals::set_keyring(const Keyring& keyring) {
 
 bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
   SealedList list;
+  const bool news = list.ParseFromString(sealed) && take_alone(keyring, list.later());
+  return take_alone(keyring, sealed) || news;
+}
+
+bool HeardWithdrawals::take_alone(const Keyring& keyring, const std::string& sealed) {
+  SealedList list;
   if (!list.ParseFromString(sealed) || list.seals_size() > int{kMaxSecrets}) return false;
   std::vector<Secret> secrets = keyring.secrets;
   while (!secrets.empty() && seal_by(list, secrets.back()) == nullptr) secrets.pop_back();
@@ -102,6 +108,7 @@ bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
     }
     for (const Revocations::Node& node : revocations.nodes()) {
       if (is_retired_secret(node.name())) continue;
+      if (node.name() == kVotersEntry && !keyring.nodes.contains(kVotersEntry)) continue;
       std::uint32_t& heard = revoked_[id][node.name()];
       const auto own = keyring.nodes.find(node.name());
       news |=
@@ -117,7 +124,12 @@ bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
     const std::uint64_t rank = rank_of(list, revocations);
     if (rank > latest_.rank) latest_ = {boost::endian::load_big_u64(hash.data()), rank, sealed};
   } else if (keyring.is_estate() && news) {
+    const bool is_later = list.seals().rbegin()->secret_id() != secret_id(secrets.back());
+    if (is_later && list.later().empty()) later_ = sealed;
+    SealedList enclosure;
+    enclosure.set_later(later_);
     latest_ = seal_withdrawals(known);
+    enclosure.AppendToString(&latest_.sealed);
     taken_.insert(latest_.id);
   }
   return news;

@@ -19,6 +19,9 @@
 
 namespace leash::io {
 
+// Only hubs have this entry, and only in memory. No node's name has a space.
+inline const std::string kVotersEntry = "the list of hubs";
+
 struct WithdrawalList {
   std::uint64_t id = 0;
   std::uint64_t rank = 0;  // It rises with each revocation and retirement.
@@ -49,10 +52,12 @@ class HeardWithdrawals {
                              std::uint32_t generation) const;
 
  private:
+  bool take_alone(const Keyring& keyring, const std::string& sealed);
   // With what counts against its newest secret.
   Keyring with_heard(Keyring keyring);
 
   WithdrawalList latest_;
+  std::string later_;  // As in SealedList.
   std::set<std::uint64_t> taken_;
   std::set<std::uint32_t> retired_;
   std::map<std::uint32_t, std::map<std::string, std::uint32_t>> revoked_;  // By secret, then name.

@@ -100,6 +100,41 @@ TEST_F(Estate, AHubPassesOnWhatARestoredMasterHasForgotten) {
   EXPECT_FALSE(next.check(second.claim));
 }
 
+// The hub cannot seal with the next secret, to which the robot has a spare.
+TEST_F(Estate, AHubWithEntriesOfItsOwnKeepsARevocationForTheSecretThatItHasYetToLoad) {
+  NodeKey stolen = robot("c1/tray");
+  NodeKey rightful = robot("c2/tray");
+  Keyring running = estate;
+  rotate();
+  Keyring installed = estate;
+  for (Keyring* own : {&running, &installed}) own->nodes[kVotersEntry].revoked = 1;
+  revoke_all_keys(estate.nodes.at("c1/tray"), 1000);
+  const auto passed_on = [](const Keyring& own, const std::string& sealed) {
+    HeardWithdrawals hub;
+    hub.set_keyring(own);
+    hub.take(own, sealed);
+    hub.set_keyring(own);
+    return hub;
+  };
+  const HeardWithdrawals told = passed_on(running, seal_withdrawals(estate).sealed);
+  const HeardWithdrawals other = passed_on(running, told.latest().sealed);
+  const HeardWithdrawals restarted = passed_on(installed, other.latest().sealed);
+  for (NodeKey* key : {&stolen, &rightful}) ASSERT_TRUE(key->advance_to(secret_ids(estate)[1]));
+  EXPECT_FALSE(restarted.check(stolen.claim));
+  EXPECT_TRUE(restarted.check(rightful.claim));
+  EXPECT_TRUE(other.revokes(running, kVotersEntry, 1));
+}
+
+TEST_F(Estate, AChangeOfVotersIsNewsOnlyToAHub) {
+  const Keyring archives = new_keyring();
+  Keyring earlier = archives;
+  Keyring later = archives;
+  earlier.nodes[kVotersEntry].revoked = 0;
+  later.nodes[kVotersEntry].revoked = 1;
+  EXPECT_TRUE(HeardWithdrawals().take(earlier, seal_withdrawals(later).sealed));
+  EXPECT_FALSE(HeardWithdrawals().take(archives, seal_withdrawals(later).sealed));
+}
+
 TEST_F(Estate, AKeyOutlastsAsManySecretsAsItHasSparesAndNeverGoesBack) {
   NodeKey key = robot("c1/tray");
   NodeKey asleep = key;

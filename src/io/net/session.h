@@ -11,8 +11,6 @@
 
 namespace leash::io {
 
-inline const std::string kVotersEntry = "the list of hubs";  // No node's name has a space.
-
 // A node's socket, keys and counts.
 struct Endpoint {
   Loop& loop;
@@ -45,7 +43,7 @@ struct Endpoint {
   // withdraws those lists as if they were keys: other hubs pass that on, and so do its servers,
   // without whose word no restored hub steers.
   void withdraw_earlier_voters() {
-    if (voters_changes == 0) return;
+    if (!is_hub()) return;
     auto& keys = std::get<RelayKeys>(credentials);
     for (Keyring* ring : {&keys.keyring, &keys.estate})
       ring->nodes[kVotersEntry].revoked = voters_changes;
