@@ -250,6 +250,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A reload ended a node that was still starting](early-reload-ends-node.md) | fixed |
 | [A restored key file handed a robot to the stolen relay](old-key-hands-robot-to-stolen-relay.md) | fixed |
 | [A restored relay took an order from a revoked operator](restored-relay-obeys-revoked-operator.md) | fixed |
+| [A revocation during a rotation was lost once the list of hubs had changed](voters-entry-loses-revocation.md) | fixed |
 | [A second administrator was not told why `revoke` failed](keyrings-group-cannot-revoke.md) | fixed |
 | [A site that returned took a key that was revoked while it was away](returning-site-takes-revoked-key.md) | partly fixed |
 | [A site that was renamed as it returned held no robot](renamed-returning-site-is-not-held.md) | fixed |
@@ -1009,6 +1010,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [A fault became a warning when a halted robot died](death-of-halted-robot-ends-fault.md) | fixed |
 | [A fault seemed to speed the fleet up](pace-before-counts-holds.md) | fixed |
 | [A fault's cost could be twice the truth](fault-cost-error.md) | fixed |
+| [A hub that came back hid a dead robot, or reported one that had signed off](hubs-file-decides-robots-fate.md) | fixed, but for a false alarm after further restarts |
 | [A longer route was called a thin line](longer-route-called-thin-line.md) | fixed |
 | [A lost robot was shown where it had been, or at the origin, and the page could not find it](lost-position-is-given-as-fresh.md) | fixed |
 | [A lost second radio was a fault](radio-down-called-a-fault.md) | fixed |

@@ -395,6 +395,10 @@ Result<Accounts> Operator::accounts() const {
   }
   Accounts all{.site = site,
                .orders = {found.checked.orders().begin(), found.checked.orders().end()}};
+  all.is_lifted = [book = found.checked](const std::string& text) {
+    const Result<wire::OrderId> id = orders::parse_id(text);
+    return id && book.is_lifted(orders::id_of(id->series(), id->number()));
+  };
   std::ranges::copy(std::views::values(found.accounts), std::back_inserter(all.given));
   for (const std::string& hub : std::views::keys(found.relays)) {
     if (!found.accounts.contains(hub)) all.silent_hubs.push_back(hub);

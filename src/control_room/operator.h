@@ -43,6 +43,7 @@ struct Accounts {
   std::vector<std::string> given;  // Each is an ops::RelayState.
   std::vector<std::string> silent_hubs;
   std::vector<wire::Order> orders;
+  std::function<bool(const std::string& id)> is_lifted = [](const auto&) { return false; };
 };
 
 // Each call blocks. An Error means bad input, and that nothing was changed.

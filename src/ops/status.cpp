@@ -267,6 +267,11 @@ Result<Status> customer_status(const control_room::Accounts& accounts, StatusFor
     RelayState& hub = *states.add_relays();
     if (!hub.ParseFromString(account)) return fail("a hub's answer is damaged");
     hub.mutable_orders()->Add(accounts.orders.begin(), accounts.orders.end());
+    // An account may be seconds older than the orders.
+    for (RobotState& robot : *hub.mutable_robots()) {
+      auto& ids = *robot.mutable_obeys();
+      ids.erase(std::remove_if(ids.begin(), ids.end(), accounts.is_lifted), ids.end());
+    }
   }
   for (const std::string& hub : accounts.silent_hubs) states.add_silent()->set_name(hub);
   Monitor monitor;

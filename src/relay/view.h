@@ -33,7 +33,7 @@ struct OrdersView {
   bool unready = false;              // It would steer through an order after losing its disk.
   std::string disk_trouble;
   // A hub's robots of the last hour that have no link now, even as their standby or in another
-  // boot.
+  // boot. One that is `elsewhere` with no sign-off only says that a later boot has followed.
   std::vector<wire::OrderReport::Robot> unlinked;
 };
 

@@ -118,6 +118,27 @@ TEST_F(Estate, ARobotThatOnlyAHubsDiskOrAStandbyRemembersIsMissed) {
   EXPECT_EQ(next_verdict(), "warning robots_unheard");
 }
 
+// Hub 0 was down for the second boot, and dates what its file says from its own start.
+TEST_F(Estate, WhatAHubsFileSaysOfAnEarlierBootHidesNoDeathAndRaisesNoAlarm) {
+  const auto remember = [&](int hub, const std::string& name, int boot, bool signed_off) {
+    wire::OrderReport::Robot* gone = relay(hub).add_unlinked();
+    gone->set_name(name);
+    gone->set_boot(boot);
+    gone->set_from_file(hub == 0);
+    gone->set_silent_ms(hub == 0 ? 5000 : 60'000);
+    gone->set_signed_off(signed_off);
+    return gone;
+  };
+  remember(0, "c0/left", 1, false);
+  remember(1, "c0/left", 2, true);
+  remember(1, "c0/left", 1, false)->set_elsewhere(true);
+  EXPECT_EQ(account_of("c0")["verdict"]["level"], "well");
+
+  remember(0, "c1/dead", 1, true);
+  remember(1, "c1/dead", 2, false);
+  EXPECT_EQ(account_of("c1")["verdict"]["cause"], "robots_unheard");
+}
+
 TEST_F(Estate, MetricsDoNotGrowWithTheCustomers) {
   const auto lines_with = [&](int more_sites) {
     for (int site = 0; site < more_sites; ++site) {

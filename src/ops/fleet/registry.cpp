@@ -160,11 +160,29 @@ void Registry::update(Instant now, const States& states, bool partial) {
 }
 
 // Sign-offs come first, so that no other word on that boot counts, however late it seems.
+// A hub's file may be far older than it seems, so it can neither sign off another boot, nor bring
+// back one that has ended.
 void Registry::take_unlinked(const States& states) {
+  using Boot = std::pair<std::string_view, std::uint64_t>;
+  std::set<Boot> open;
+  std::set<Boot> ended;
+  for (const auto& [name, robot] : robots_)
+    (robot.state.has_sign_off() ? ended : open).emplace(name, robot.state.boot());
+  for (const RelayState& hub : states.relays()) {
+    for (const wire::OrderReport::Robot& gone : hub.unlinked())
+      (gone.signed_off() || gone.elsewhere() ? ended : open).emplace(gone.name(), gone.boot());
+  }
+  std::set<std::string_view> lost;
+  for (const Boot& boot : open) {
+    if (!ended.contains(boot)) lost.insert(boot.first);
+  }
   for (const bool signed_off : {true, false}) {
     for (const RelayState& hub : states.relays()) {
       for (const wire::OrderReport::Robot& gone : hub.unlinked()) {
-        if (gone.signed_off() != signed_off) continue;
+        if (gone.signed_off() != signed_off || (gone.elsewhere() && !signed_off)) continue;
+        if (gone.from_file() &&
+            (signed_off ? lost.contains(gone.name()) : ended.contains({gone.name(), gone.boot()})))
+          continue;
         RobotState robot;
         robot.set_name(gone.name());
         robot.set_boot(gone.boot());

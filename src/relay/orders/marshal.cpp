@@ -18,6 +18,7 @@ constexpr Duration kWordOfFaultLasts = 1s;
 constexpr Duration kMissedFor = 10min;  // By a roll call.
 // A customer can run no watcher, so its status rests on what hubs remember.
 constexpr Duration kHubRemembersFor = 1h;
+constexpr std::size_t kEarlierBoots = 4;
 constexpr Duration kClearIsAnsweredIn = 5s;
 
 // Only the robot can say so, once it has the order.
@@ -180,9 +181,15 @@ void Marshal::maintain(Instant now) {
 }
 
 void Marshal::count_robots(Instant now) {
-  const auto note = [&](const std::string& name, const Heard& heard) {
+  const auto note = [&](const std::string& name, Heard heard) {
     Heard& last = last_heard_.try_emplace(name, heard).first->second;
-    if (last.at <= heard.at) last = heard;
+    if (last.at > heard.at) return;
+    std::vector<std::uint64_t>& earlier = heard.earlier_boots = std::move(last.earlier_boots);
+    // A link names no boot before its first heartbeat.
+    if (last.boot != heard.boot && last.boot != 0) earlier.push_back(last.boot);
+    std::erase(earlier, heard.boot);
+    if (earlier.size() > kEarlierBoots) earlier.erase(earlier.begin());
+    last = std::move(heard);
   };
   for (const RobotLink& robot : fleet_.robots())
     note(robot.name, {robot.heard(), robot.last().boot(), robot.last().has_sign_off()});
@@ -301,7 +308,14 @@ void Marshal::describe(Instant now, View& view) const {
     shown.of_zone = shown.in_force.size();
     estate_.describe(shown.in_force);
     for (const auto& [name, heard] : last_heard_) {
-      if (fleet_.find(name) == nullptr) shown.unlinked.push_back(heard.entry(now, name));
+      if (fleet_.find(name) != nullptr) continue;
+      shown.unlinked.push_back(heard.entry(now, name));
+      for (const std::uint64_t boot : heard.earlier_boots) {
+        Answering& ended = shown.unlinked.emplace_back();
+        ended.set_name(name);
+        ended.set_boot(boot);
+        ended.set_elsewhere(true);
+      }
     }
   }
   for (RobotView& seen : view.robots) {

@@ -59,6 +59,7 @@ class Marshal {
     std::uint64_t boot = 0;
     bool signed_off = false;
     bool from_file = false;
+    std::vector<std::uint64_t> earlier_boots;
 
     [[nodiscard]] wire::OrderReport::Robot entry(Instant now, const std::string& name) const;
   };

@@ -94,3 +94,55 @@ def test_a_dead_robot_is_still_missed_after_its_hubs_restart_or_one_is_wiped(mak
     for key in [], ["--key", "c1/operator.key"]:
         assert wait_for(lambda: "c1/cart: unheard" in said(*key), 30), said(*key)
         assert "c1/tray: unheard" not in said(*key)
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_hub_that_missed_a_robots_last_boot_does_not_decide_its_fate(make_site, dies):
+    site = make_site(relays=0)
+    estate = Estate(site, hubs=3, zones=1)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray", "cart")
+    tray = estate.robot("c1/tray").drives()
+    cart = estate.robot("c1/cart").drives(2, 60)
+    hub = max(range(3), key=estate.steered)
+    if dies:
+        cart.exit()
+        tray.drives(1.5, 60)  # The hub saves the sign-off meanwhile.
+    estate.kill(hub)
+    cart.exit()
+    cart.start()
+    cart.drives(1, 60)
+    cart.kill() if dies else cart.exit()
+    tray.drives(7, 60)  # The other hubs end its links meanwhile.
+    estate.start(hub)
+    tray.drives(4, 60)  # Status excuses a hub in its first seconds.
+
+    def said():
+        return site.leash("status", estate.addresses[0], "--key", "c1/operator.key").stdout
+
+    assert wait_for(lambda: ("c1/cart: unheard" if dies else "1 signed_off") in said(), 30), said()
+
+
+def test_a_customer_is_not_warned_of_the_order_that_it_has_just_lifted(make_site):
+    site = make_site(relays=0)
+    estate = Estate(site)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray")
+    tray = estate.robot("c1/tray").drives()
+    key = ["--key", "c1/operator.key"]
+
+    def order(*words):
+        done = site.leash("order", *words, "--why", "drill", "--json", "--relay",
+                          ",".join(estate.addresses), *key)
+        assert done.returncode == 0, done.stderr
+        return json.loads(done.stdout)["id"]
+
+    def said():
+        return site.leash("status", estate.addresses[0], *key).stdout
+
+    for _ in range(3):
+        hold = order("hold", "--all", "--wait")
+        assert wait_for(lambda: "1 of 1 robots obey" in said(), 30), said()
+        order("lift", hold)
+        assert "no relay here has" not in said()
+        tray.drives()
