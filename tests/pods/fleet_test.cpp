@@ -89,6 +89,39 @@ TEST(Pods, RobotsSpreadOverPodsAndLeaveOneThatDies) {
   EXPECT_GT(run.report.fresh_share, 0.96);
 }
 
+// It is 0.96 if frames wait for their first pod.
+TEST(Pods, FramesPassOnFromAPodWhoseCallsRunLong) {
+  const Simulated run(fmt::format(R"(
+    warmup_s = 10
+    duration_s = 4
+    faults = [{{kind = "pause", target = "pool:0-2", at_s = 10.5, for_s = 0.45}},
+              {{kind = "pause", target = "pool:4-6", at_s = 11.5, for_s = 0.45}},
+              {{kind = "pause", target = "pool:8-10", at_s = 12.5, for_s = 0.45}}]
+    robots = [{{count = 124, trip_m = [99], frame_kb = 2, camera_ms = 20, sync_ms = 10}}]
+    [[servers]]
+    count = 16
+    pod = 4
+    {})",
+                                  kBatchingGpus));
+  EXPECT_GT(run.report.fresh_share, 0.975);
+}
+
+// It is about 9 s if their turns aim at the whole of the longest wait.
+TEST(Pods, TheFewRobotsOfASiteThatLackAirHaveShortWaits) {
+  const Simulated run(fmt::format(R"(
+    warmup_s = 10
+    duration_s = 20
+    radios = [{{cells = 1, crowded_cells = 0, mbit_s = [6], roam_every_m = 0, fade_every_s = 0}}]
+    robots = [{{name = "far", count = 4, trip_m = [99], frame_kb = 40}},
+              {{name = "rest", count = 90, radios = [], trip_m = [99], frame_kb = 2}}]
+    [[servers]]
+    count = 12
+    pod = 12
+    {})",
+                                  kBatchingGpus));
+  EXPECT_THAT(run.report.wait_max_s, testing::AllOf(testing::Gt(3), testing::Lt(7)));
+}
+
 TEST(Pods, ABadGpuCostsOnlyItsShare) {
   for (const std::string& its :
        {fault("kill", "pool:2"), fault("pause", "pool:2"), fault("rejects", "pool:2"),

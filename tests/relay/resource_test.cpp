@@ -80,6 +80,16 @@ TEST(Calendar, PutsAFrameOffOnlyIfItWouldQueueForLong) {
   EXPECT_GT(place(3), 1.05);
 }
 
+TEST(Calendar, TakesTheFrameBeforeIfThatIsCheaperAndFree) {
+  Calendar calendar;
+  const auto place = [&](int robot) {
+    return calendar.place(0, {static_cast<LinkId>(robot), 1, 0.03}, 0.1, 0.8, 0.2);
+  };
+  EXPECT_EQ(place(1), 1);
+  EXPECT_DOUBLE_EQ(place(2), 0.9);
+  EXPECT_EQ(place(3), 1);
+}
+
 using Cell = ByHand;
 
 TEST_F(Cell, IsDividedBetweenRelaysByWhatTheirRobotsWant) {

@@ -98,6 +98,12 @@ TEST(CustomersPlans, ACustomerBeyondItsPlanLosesNothingWhileThePoolHasRoom) {
   EXPECT_GT(run.report.places.at("big").metres, 0.95 * 40 * 12);
 }
 
+TEST(Hubs, AllSteerWherePodsFormTheBatches) {
+  const Simulated run(estate_with({"count = 1"}, 4));
+  EXPECT_GT(run.report.relays.size(), 2);
+  EXPECT_EQ(run.report.relay_moves, 0);
+}
+
 TEST(Homes, MostFramesStayInTheZoneOfTheirHub) {
   const Simulated run(estate_with({"count = 1"}, 4, "", 18));
   double calls = 0;

@@ -115,6 +115,15 @@ TEST(Zones, RobotsThatStartedWithoutTheirNearestZoneFindIt) {
   EXPECT_EQ(share_at(run, "za"), 1);
 }
 
+TEST(Zones, ARobotWhoseFirstHandshakesAreLostIsSoonHome) {
+  const Simulated run(shops(2, {10, 25, 25}, R"(
+    warmup_s = 13
+    duration_s = 1
+    faults = [{kind = "line_down", target = "za", at_s = 3, for_s = 2.8},
+              {kind = "kill", target = "trays0", at_s = 3, for_s = 1}, {kind = "kill", target = "trays1", at_s = 3, for_s = 1}])"));
+  EXPECT_EQ(share_at(run, "za"), 1);
+}
+
 TEST(Zones, OfZonesThatAreAsNearEachSiteTakesOne) {
   std::set<std::string> used;
   for (int seed = 1; seed <= 4; ++seed) {
