@@ -7,6 +7,7 @@
 
 #include "base/build.h"
 #include "log/space.h"
+#include "wire/spare_radio.h"
 #include "wire/stamp.h"
 
 namespace leash::robot {
@@ -102,7 +103,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
   profile.set_frame_bytes(static_cast<std::uint32_t>(frame_bytes_.get()));
   if (const std::size_t interface = to.channel.interface_use().frames; interface > 0) {
-    profile.mutable_radio()->set_cell(fmt::format("interface {}", interface + 1));
+    profile.mutable_radio()->set_cell(fmt::format("{}{}", wire::kSpareRadio, interface + 1));
   } else if (!radio_.cell().empty()) {
     *profile.mutable_radio() = radio_;
   }

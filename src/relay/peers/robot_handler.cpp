@@ -119,7 +119,8 @@ void RobotHandler::echo(RobotLink& robot, bool unasked, bool alarm) {
   echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
   echo.set_wants_running(robot.heard() < parts_.running_wanted_until);
   robot.send_echo(message, unasked,
-                  parts_.options.uplink == Uplink::kAll && !parts_.overload.sheds());
+                  parts_.options.uplink == Uplink::kAll && !parts_.overload.sheds() &&
+                      parts_.scheduler.airtime().has_room_for_every_frame());
 }
 
 void RobotHandler::send_away_if_closed() {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <optional>
 
+#include "units/units.h"
+
 namespace leash::relay {
 
 struct CustomerSite;
@@ -23,10 +25,11 @@ struct OnAir {
   std::shared_ptr<CustomerSite> site;  // Null unless it is a customer's.
   double frame_s = 0;                  // The air that a frame and its answers take.
   double heartbeat_s = 0;
-  Resource* line = nullptr;        // Likewise never null.
-  double line_mbit = 0;            // That a frame puts on the line, in the mean.
-  double pictures_bytes_s = 0;     // For people, lately.
-  double duty = 1;                 // The share of the time for which both let it drive.
+  Duration least_beat{};        // More heartbeats would leave its cell too little air for frames.
+  Resource* line = nullptr;     // Likewise never null.
+  double line_mbit = 0;         // That a frame puts on the line, in the mean.
+  double pictures_bytes_s = 0;  // For people, lately.
+  double duty = 1;              // The share of the time for which both let it drive.
   double calls_each_s = INFINITY;  // That its parts of them carry.
   bool line_is_full = false;
   int line_rows = 1;       // The frames of one call that it then takes without a long queue.

@@ -39,8 +39,9 @@ void Watch::sweep(Instant now, const Fleet& fleet) {
 Duration Watch::beat_for(const RobotLink& robot) const {
   const auto watchers = watchers_.find(robot.last().standby());
   if (robot.air.rationed) return wire::kLongestBeat;
-  if (watchers == watchers_.end() || watchers->second < kFewestWatchers) return kShortestBeat;
-  return std::min(watchers->second * kAskedEvery, wire::kLongestBeat);
+  const bool few = watchers == watchers_.end() || watchers->second < kFewestWatchers;
+  const Duration beat = few ? kShortestBeat : watchers->second * kAskedEvery;
+  return std::min(std::max(beat, robot.air.least_beat), wire::kLongestBeat);
 }
 
 bool Watch::on_doubt(Instant now, std::uint32_t primary) {

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "relay/plans/request.h"
+#include "relay/scheduler/media/airtime.h"
 
 namespace leash::relay {
 namespace {
@@ -123,6 +124,7 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.probes.stranded();
   const auto may_probe = [&](const ServerLink& due) {
     if (due.due_for_probe == kNever && robot.standing.late_calls > 0) return false;
+    if (Airtime::must_wait(now, robot, due)) return false;
     if (waits && due.due_for_probe > now - kProbeLeftFor) return false;
     if (robot.servable() && !robot.has(due.inputs())) return false;
     const bool suits =
@@ -142,6 +144,7 @@ void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
       server->tier->file(*server);
       pool.retries.spend(*server->tier);
     }
+    Airtime::on_request(now, robot, *server);
     counts.add(Event::kProbed);
     // One that is merely unused can wait for another frame.
     if (!server->breaker.out() && !server->record.mending() && !server->record.given_up()) return;

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "relay/scheduler/frames.h"
 #include "relay/scheduler/media/ration.h"
+#include "wire/spare_radio.h"
 #include "wire/transport/parity.h"
 
 namespace leash::relay {
@@ -26,6 +27,7 @@ constexpr double kUsualLineCapacity = 0.8;
 constexpr double kLineOverhead = 1.08;
 constexpr double kLeastStride = 2;  // Times a frame's crossing. A robot sends no more often.
 constexpr double kHeartbeatBits = 2400;
+constexpr double kHeartbeatsAir = 0.2;      // Of a cell, at most.
 constexpr std::size_t kTellingPackets = 3;  // Of a frame that shows a line's rate.
 // A frame may queue for this share of its stride, within these bounds. With no rate known, its own
 // time in the air counts as queueing.
@@ -38,6 +40,12 @@ constexpr double kUnnamedBearableS = 0.045;
 constexpr double kLineBearableS = 0.009;
 constexpr double kMostLineBearableS = 0.016;  // On one so thin that each frame takes that long.
 constexpr double kLongestBurstS = 0.015;
+// On a faster line, a frame takes no longer than a path's jitter, and shows no rate.
+constexpr double kFastestTimedLine = 35;  // Mbit/s.
+constexpr double kBookedOfTimedLine = 0.75;
+constexpr std::size_t kFewestLineRates = 3;
+constexpr Duration kLineRateLasts = 10s;  // Requests that go in parts show none.
+constexpr double kLineRateMoved = 1.25;
 constexpr int kCallsInFarShare = 100;
 constexpr double kTellingCallsEachS = 10;
 constexpr double kClocksDrift = 5e-4;
@@ -86,16 +94,15 @@ constexpr double kPicturesFadeS = 1;
 constexpr double kPictureMbitForAByte = 6 * 8e-6;
 constexpr int kSweepsInLacking = 30;
 
-// Of a request. The goal image crosses the radio once, and the line each time.
-double mbit_of(const RobotLink& robot) {
-  const std::size_t goal_bytes = robot.held.has_goal ? robot.goal().size() : 0;
-  return 8e-6 * (robot.frame_bytes() + static_cast<double>(goal_bytes));
+double with_parity(double bytes, double loss) {
+  const auto pieces = static_cast<std::size_t>(bytes) / wire::kMaxDatagramBytes;
+  return bytes + static_cast<double>(wire::parity_needed(pieces, loss) * wire::kMaxDatagramBytes);
 }
 
-double bytes_with_parity(const RobotLink& robot) {
-  const auto pieces = static_cast<std::size_t>(robot.frame_bytes()) / wire::kMaxDatagramBytes;
-  const std::size_t parity = wire::parity_needed(pieces, robot.channel.inbound_loss());
-  return robot.frame_bytes() + static_cast<double>(parity * wire::kMaxDatagramBytes);
+// Of a request. The goal image crosses the radio once, and the line each time.
+double mbit_of(const RobotLink& robot, double loss = 0) {
+  const std::size_t goal_bytes = robot.held.has_goal ? robot.goal().size() : 0;
+  return 8e-6 * with_parity(robot.frame_bytes() + static_cast<double>(goal_bytes), loss);
 }
 
 double radio_bit_s(const RobotLink& robot) {
@@ -105,14 +112,14 @@ double radio_bit_s(const RobotLink& robot) {
 
 void forecast_frame(RobotLink& robot) {
   OnAir& air = robot.air;
-  const double bits = 8 * bytes_with_parity(robot);
+  const double bits = 8 * with_parity(robot.frame_bytes(), robot.channel.inbound_loss());
   if (const double bit_s = air.on_line ? air.site->line.bit_s() : 0; bit_s > 0) {
     air.frame_s = kLineOverhead * bits / bit_s;
     air.heartbeat_s = kHeartbeatBits / bit_s;
   } else {
     const double small_s = air.cell->name.empty() ? 0 : kSmallPacketS;
     air.frame_s = kAirOverhead * bits / radio_bit_s(robot) + kPacketsWithAFrame * small_s;
-    air.heartbeat_s = 2 * small_s;
+    air.heartbeat_s = small_s > 0 ? 2 * small_s + kHeartbeatBits / radio_bit_s(robot) : 0;
   }
 }
 
@@ -177,8 +184,7 @@ void Lack::update(double wanted, double room) {
 
 Crossings crossings_of(const RobotLink& robot) {
   const OnAir& air = robot.air;
-  Crossings all{{&air.cell->air, robot.sends_every_frame() ? 0 : air.frame_s},
-                {air.line, air.line_mbit}};
+  Crossings all{{&air.cell->air, air.frame_s}, {air.line, air.line_mbit}};
   if (air.over_plan) all.push_back({&air.site->slots, robot.prospect.need / sparest_calls(robot)});
   return all;
 }
@@ -260,21 +266,51 @@ void Airtime::on_offer(const ServerLink& server) {
   line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), bearable_s);
 }
 
+bool Airtime::must_wait(Instant now, const RobotLink& robot, const ServerLink& server) {
+  return server.beyond_line() && robot.air.line != nullptr && robot.air.line->backed_up(now);
+}
+
+void Airtime::on_request(Instant now, const RobotLink& robot, const ServerLink& server) {
+  if (server.beyond_line() && robot.air.line != nullptr && robot.air.line->limits())
+    robot.air.line->on_sent(now, mbit_of(robot, server.channel.outbound_loss()));
+}
+
 void Airtime::on_answer(const RobotLink& robot, const Job& job) {
   far_share_.add(job.beyond_line ? 1 : 0, kCallsInFarShare);
-  if (job.beyond_line) line_.on_carried(far_frame_mbit_ = mbit_of(robot));
+  if (!job.beyond_line) return;
+  line_.on_carried(far_frame_mbit_ = mbit_of(robot));
+  const double packets = std::ceil(far_frame_mbit_ / (8e-6 * wire::kMaxDatagramBytes));
+  if (job.spread == 0s || packets < kTellingPackets) return;
+  line_rates_.push_back(far_frame_mbit_ * (1 - 1 / packets) / to_seconds(job.spread));
+  line_timed_ = job.sent;
+}
+
+// A thin line's queue may hold only a frame or two, and then overflows before any delay shows.
+void Airtime::forecast_line(Instant now) {
+  // Jitter bunches some requests' packets up, and a stall draws some out.
+  std::vector<double> rates(line_rates_.begin(), line_rates_.end());
+  std::ranges::sort(rates);
+  const bool is_timed = rates.size() >= kFewestLineRates && line_timed_ > now - kLineRateLasts;
+  const double mbit_s = is_timed ? rates[rates.size() / 2] : INFINITY;
+  const double fastest = kFastestTimedLine * (line_.has_forecast() ? kLineRateMoved : 1);
+  const double forecast = mbit_s < fastest ? kBookedOfTimedLine * mbit_s : INFINITY;
+  if (std::max(forecast, line_.forecast()) > kLineRateMoved * std::min(forecast, line_.forecast()))
+    line_ = Resource(forecast);
 }
 
 void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
   std::erase_if(cells_, [](const auto& cell) { return cell.second.use_count() == 1; });
   std::erase_if(sites_, [](const auto& site) { return site.second.use_count() == 1; });
+  forecast_line(now);
   line_.correct(now);
   for (const auto& [name, cell] : cells_) {
     cell->air.set_alone(std::exchange(cell->robots_wanting, 0) == 1 &&
                         cell->wanted_elsewhere.empty());
     cell->air.correct(now);
     if (cell->air.jammed()) cell->jammed = now;
-    cell->standing = cell->robots = 0;
+    cell->least_beat =
+        from_seconds(std::exchange(cell->beat_s, 0) / (kHeartbeatsAir * cell->air.share()));
+    cell->every_frame = cell->standing = cell->robots = 0;
   }
   const double kept =
       std::exp(-to_seconds(now - std::min(now, std::exchange(swept_, now))) / kPicturesFadeS);
@@ -288,6 +324,9 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     cell.standing += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
     pictures_mbit_s_ += kPictureMbitForAByte * air.pictures_bytes_s;
     cell.standing += air.heartbeat_s * robot.heartbeats_each_s();
+    cell.every_frame += air.frame_s / robot.timing.frame_period_s();
+    cell.beat_s += air.heartbeat_s;
+    air.least_beat = cell.least_beat;
     ++cell.robots;
     if (robot.wanting(now)) ++cell.robots_wanting;
     if (robot.servable()) call_s_ = robot.prospect.call_s;
@@ -305,12 +344,13 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     }
   }
   std::vector<Want> of_line;
+  has_room_for_every_frame_ = true;
   for (const auto& [name, cell] : cells_) {
+    has_room_for_every_frame_ &= cell->every_frame <= cell->air.room();
     cell->wanted = ration(wants[cell.get()], cell->air.room());
     cell->lack.update(cell->wanted, cell->air.room());
     for (const auto& [robot, cost, calls_each_s, weight] : wants[cell.get()]) {
       robot->air.rationed = cell->wanted > cell->air.room();
-      if (robot->sends_every_frame()) robot->air.lift_ration();
       of_line.push_back(
           {robot, robot->air.line_mbit, std::min(calls_each_s, robot->air.calls_each_s)});
     }
@@ -421,8 +461,10 @@ void Airtime::allow_strides(std::span<RobotLink* const> robots) {
   for (RobotLink* robot : robots) {
     const bool limited =
         robot->air.cell->air.limits() || robot->air.line->limits() || robot->air.over_plan;
-    robot->turn->air_yield = limited ? INFINITY : 0;
-    if (limited) rising.push_back(robot);
+    // A second radio is often metered or narrow, and its late frames go again by the first.
+    const bool is_spare = robot->air.cell->name.starts_with(wire::kSpareRadio);
+    robot->turn->air_yield = limited || is_spare ? INFINITY : 0;
+    if (limited && !is_spare) rising.push_back(robot);
   }
   std::vector<std::pair<const RobotLink*, double>> held;
   for (std::size_t step = 1; !rising.empty(); ++step) {

@@ -5,6 +5,7 @@
 // from the relay's own site to shared servers is booked in the same way.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <map>
@@ -37,8 +38,7 @@ struct Crossing {
   double cost = 0;
 };
 using Crossings = boost::container::static_vector<Crossing, 3>;
-// Its radio cell, the line, and its site's slots while those are limited. A turn costs no air if
-// the robot sends every frame anyway.
+// Its radio cell, the line, and its site's slots while those are limited.
 Crossings crossings_of(const RobotLink& robot);
 
 struct RadioCell {
@@ -49,10 +49,13 @@ struct RadioCell {
   double next_trial_s = -HUGE_VAL;
   // As of the last sweep.
   Instant jammed = Instant::min();  // When it last was.
+  double beat_s = 0;                // The air of one heartbeat from each robot.
+  Duration least_beat{};
   int robots = 0;
   int robots_wanting = 0;
-  double standing = 0;  // The air that no turn books: heartbeats, and pictures for people.
-  double wanted = 0;    // The air that they would use, with the slots that they could have.
+  double standing = 0;     // The air that no turn books: heartbeats, and pictures for people.
+  double every_frame = 0;  // The air that all of their cameras would take.
+  double wanted = 0;       // The air that they would use, with the slots that they could have.
   std::map<std::string, std::pair<Instant, double>> wanted_elsewhere;  // By relay, and when.
   Lack lack;
 };
@@ -64,6 +67,9 @@ class Airtime {
   // A person's pictures come before all turns. The desk is taken to be beyond the line.
   static void on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown);
   void on_offer(const ServerLink& server);
+  // While the line has a limit, calls and probes leave at its pace.
+  static bool must_wait(Instant now, const RobotLink& robot, const ServerLink& server);
+  static void on_request(Instant now, const RobotLink& robot, const ServerLink& server);
   void on_answer(const RobotLink& robot, const Job& job);
   // Corrects each cell's capacity, and divides it among its robots by weight.
   void sweep(Instant now, Fleet& fleet, const Shares& shares);
@@ -74,6 +80,9 @@ class Airtime {
 
   // What the line carries for this relay, while that holds robots back.
   [[nodiscard]] std::optional<double> line_mbit_s() const;
+
+  // Otherwise frames that nobody asked for would jam a cell, and with it their robots' other radio.
+  [[nodiscard]] bool has_room_for_every_frame() const { return has_room_for_every_frame_; }
 
   // Starts the count of turns anew.
   void reset();
@@ -93,12 +102,17 @@ class Airtime {
   static void stagger(Instant now, RobotLink& robot);
 
  private:
+  void forecast_line(Instant now);
+
   // By customer's site, whether it is that site's line, and name.
   std::map<std::tuple<std::string, bool, std::string>, std::shared_ptr<RadioCell>> cells_;
   std::map<std::string, std::shared_ptr<CustomerSite>> sites_;
-  Resource line_;  // In Mbit/s.
+  Resource line_;                                 // In Mbit/s.
+  boost::circular_buffer<double> line_rates_{9};  // By the spread of requests' packets.
+  Instant line_timed_ = Instant::min();
   Lack line_lack_;
   double pictures_mbit_s_ = 0;
+  bool has_room_for_every_frame_ = true;
   Instant swept_;
   double call_s_ = 0;  // Of some robot that can be served.
   double far_frame_mbit_ = 0;

@@ -72,6 +72,7 @@ constexpr double kMostLeisure = 8;
 constexpr double kLeisurelyLoad = 0.4;
 // The capacity settles at about seven eighths of the true rate, and frames leave at that rate.
 constexpr double kPace = 1.15;
+constexpr double kPaceOfForecast = 1.1;  // At most. Offers and receipts cross the line too.
 constexpr Duration kLongestBacklog = 5ms;
 
 }  // namespace
@@ -105,7 +106,9 @@ double Resource::at_leisure() const {
 }
 
 void Resource::on_sent(Instant now, double cost) {
-  clear_at_ = std::max(clear_at_, now) + from_seconds(std::min(1.0, cost / (kPace * capacity_)));
+  clear_at_ =
+      std::max(clear_at_, now) +
+      from_seconds(std::min(1.0, cost / std::min(kPace * capacity_, kPaceOfForecast * forecast_)));
 }
 
 bool Resource::backed_up(Instant now) const { return clear_at_ > now + kLongestBacklog; }
@@ -142,7 +145,9 @@ void Resource::correct(Instant now) {
     const auto middle = queues_s_.begin() + (std::ssize(queues_s_) - 1) / 2;
     std::ranges::nth_element(queues_s_, middle);
     floor_s_ = std::clamp(*middle, 0.0, floor_s_);
-    const double bearable_s = bearable_s_ / static_cast<double>(frames);
+    // Each cut stands robots, so the further it has gone, the longer a queue is borne.
+    const double cut = has_forecast() ? std::max(1.0, forecast_ / capacity_) : 1;
+    const double bearable_s = cut * bearable_s_ / static_cast<double>(frames);
     judge(used, std::max(0.0, *middle - floor_s_), bearable_s + kFloorVaries * floor_s_, step_s);
     move_ceiling(*middle < -kQuickerBy * bearable_s, step_s);
   } else {

@@ -19,6 +19,7 @@ class Resource {
 
   // This relay's part of it.
   void set_share(double share) { share_ = share; }
+  [[nodiscard]] double share() const { return share_; }
   // Only one robot wants it. Its load cannot be cut, so no cut could show that a delay is no queue.
   void set_alone(bool alone) { alone_ = alone; }
   // With less booked than this, it may be chance that far less crosses.
@@ -46,6 +47,7 @@ class Resource {
   void on_delay(double queued_s, double bearable_s);
   void correct(Instant now);
 
+  [[nodiscard]] double forecast() const { return forecast_; }
   [[nodiscard]] bool has_forecast() const { return forecast_ < INFINITY; }
   [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
   [[nodiscard]] double capacity() const { return capacity_; }
