@@ -75,6 +75,40 @@ TEST(Airtime, ASiteDrivesWhatItsThinLineCarries) {
   EXPECT_GT(run.report.metres, 0.3 * 94 * 0.4 * 10);
 }
 
+TEST(Airtime, BurstsAndProbesDoNotOverflowAThinLinesQueue) {
+  const Simulated run(R"(warmup_s = 6
+    duration_s = 8
+    limits.expire_after_ms = 1500
+    places = [{name = "zone", relays = 0}, {name = "site", line_mbit_s = 12}]
+    paths = [{between = ["site", "zone"], round_trip_ms = 10, jitter_ms = 2}]
+    robots = [{place = "site", count = 30, trip_m = [200], in_step = true}]
+    servers = [{place = "zone", count = 30, median_ms = 40}])");
+  EXPECT_GT(run.report.fresh_share, 0.93);  // Unpaced, it is 0.71 to 0.82.
+}
+
+TEST(Airtime, ALongerRouteOnAnAmpleLineEndsNoTurns) {
+  for (const int seed : {2, 3}) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 10
+      duration_s = 3
+      places = [{name = "zone", relays = 0}, {name = "site", line_mbit_s = 300}]
+      paths = [{between = ["site", "zone"], round_trip_ms = 12, jitter_ms = 2}]
+      robots = [{place = "site", count = 40, trip_m = [200]}]
+      servers = [{place = "zone", count = 16, median_ms = 42, sigma = 0.06, tail_share = 0}]
+      faults = [{kind = "link", target = "pool", at_s = 10, delay_ms = 20}])");
+    EXPECT_GT(run.report.fresh_share, 0.975) << seed;  // Taken for a jam, it leaves 0.95.
+  }
+}
+
+TEST(Airtime, RobotsSendEveryFrameOnlyWhileTheirCellHasRoom) {
+  const Simulated run(R"(duration_s = 10
+    relays = {count = 1, uplink = "all"}
+    radios = {cells = 1, crowded_cells = 0, mbit_s = [35]}
+    robots = {count = 20, trip_m = [200]}
+    servers = {count = 30, median_ms = 150})");
+  EXPECT_GT(run.report.fresh_share, 0.8);  // With every frame it is 0.28.
+}
+
 TEST(Airtime, JitterOnALineDoesNotStopRobotsThatHardlyUseIt) {
   for (const int seed : {1, 2, 3}) {
     const Simulated run("seed = " + std::to_string(seed) + R"(

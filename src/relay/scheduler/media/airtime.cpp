@@ -39,6 +39,9 @@ constexpr double kUnnamedBearableS = 0.045;
 // A router's queue is short, and drops what does not fit.
 constexpr double kLineBearableS = 0.009;
 constexpr double kMostLineBearableS = 0.016;  // On one so thin that each frame takes that long.
+constexpr double kAmpleLine = 2;
+constexpr double kLossOfAFullLine = 0.005;
+constexpr double kDetourS = 0.06;
 constexpr double kLongestBurstS = 0.015;
 // On a faster line, a frame takes no longer than a path's jitter, and shows no rate.
 constexpr double kFastestTimedLine = 35;  // Mbit/s.
@@ -260,8 +263,13 @@ void Airtime::on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool 
 
 void Airtime::on_offer(const ServerLink& server) {
   if (!server.beyond_line()) return;
-  const double bearable_s = std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
-                                       kLineBearableS, kMostLineBearableS);
+  // On a line that is far faster than its load, and loses nothing, a delay is more likely a detour.
+  const bool is_ample = timed_mbit_s_ > kAmpleLine * line_.load() && timed_mbit_s_ < INFINITY &&
+                        server.channel.outbound_loss() < kLossOfAFullLine;
+  const double bearable_s = is_ample
+                                ? kDetourS
+                                : std::clamp(kBearableFrames * far_frame_mbit_ / line_.capacity(),
+                                             kLineBearableS, kMostLineBearableS);
   line_.set_telling_load(kTellingCallsEachS * far_frame_mbit_);
   line_.on_delay(to_seconds(server.round_trip() - server.least_round_trip()), bearable_s);
 }
@@ -291,9 +299,9 @@ void Airtime::forecast_line(Instant now) {
   std::vector<double> rates(line_rates_.begin(), line_rates_.end());
   std::ranges::sort(rates);
   const bool is_timed = rates.size() >= kFewestLineRates && line_timed_ > now - kLineRateLasts;
-  const double mbit_s = is_timed ? rates[rates.size() / 2] : INFINITY;
+  timed_mbit_s_ = is_timed ? rates[rates.size() / 2] : INFINITY;
   const double fastest = kFastestTimedLine * (line_.has_forecast() ? kLineRateMoved : 1);
-  const double forecast = mbit_s < fastest ? kBookedOfTimedLine * mbit_s : INFINITY;
+  const double forecast = timed_mbit_s_ < fastest ? kBookedOfTimedLine * timed_mbit_s_ : INFINITY;
   if (std::max(forecast, line_.forecast()) > kLineRateMoved * std::min(forecast, line_.forecast()))
     line_ = Resource(forecast);
 }

@@ -110,6 +110,7 @@ class Airtime {
   Resource line_;                                 // In Mbit/s.
   boost::circular_buffer<double> line_rates_{9};  // By the spread of requests' packets.
   Instant line_timed_ = Instant::min();
+  double timed_mbit_s_ = INFINITY;  // Their median, if it is known.
   Lack line_lack_;
   double pictures_mbit_s_ = 0;
   bool has_room_for_every_frame_ = true;

@@ -51,6 +51,8 @@ class Resource {
   [[nodiscard]] bool has_forecast() const { return forecast_ < INFINITY; }
   [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
   [[nodiscard]] double capacity() const { return capacity_; }
+  // What has really crossed, lately.
+  [[nodiscard]] double load() const { return lately_; }
   // For this relay's turns, and what they have left of it.
   [[nodiscard]] double room() const;
   [[nodiscard]] double left() const { return room() - booked_; }
