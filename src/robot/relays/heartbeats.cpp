@@ -16,6 +16,8 @@ constexpr Duration kStandbyPeriod = 500ms;
 constexpr Duration kUnsettledBy = 25ms;
 // While the primary is overdue. After kProbingLasts the fault is plainly not a blink.
 constexpr Duration kProbePeriod = 21ms;
+// On a slower radio probes are as much further apart, or they would keep its cell jammed.
+constexpr int kQuickProbesKbitS = 26'000;
 constexpr Duration kIdleProbePeriod = 100ms;
 constexpr Duration kProbingLasts = 600ms;
 constexpr int kHeartbeatsInRadioLoss = 32;
@@ -45,6 +47,10 @@ bool has_failed(Instant now, const RelayLink& primary, const RelayLink& witness)
          !has_lapsed(now, witness);
 }
 
+void Heartbeats::set_radio_rate(std::uint32_t kbit_s) {
+  radio_gap_ = kbit_s == 0 ? 0s : std::min(kIdlePeriod, kProbePeriod * kQuickProbesKbitS / kbit_s);
+}
+
 void Heartbeats::on_echo(Instant now, RelayLink& from, const wire::Echo& echo,
                          const RelayLink* primary) {
   deaf_ = false;
@@ -63,7 +69,7 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
   deaf_ = links.size() > 1 && std::ranges::all_of(links, [&](const RelayLink& relay) {
             return now - kProbePeriod >= relay.path().overdue_at();
           });
-  if (primary != nullptr) probe_gap_ = least_probe_gap(links, *primary);
+  if (primary != nullptr) probe_gap_ = std::max(radio_gap_, least_probe_gap(links, *primary));
   const auto due = [&](const RelayLink& relay) { return now >= next(relay, primary); };
   // A relay that throttles is spared the race, and turns robots away by itself.
   const bool with_primary =

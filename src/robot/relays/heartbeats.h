@@ -24,6 +24,9 @@ class Heartbeats {
   void set_in_turn(bool in_turn) { in_turn_ = in_turn; }
   [[nodiscard]] bool in_turn() const { return in_turn_; }
 
+  // Zero: unknown.
+  void set_radio_rate(std::uint32_t kbit_s);
+
   // Call it before the relay's Path takes the echo.
   void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, const RelayLink* primary);
   // Call it after that, for a relay that is not the primary.
@@ -62,6 +65,7 @@ class Heartbeats {
   bool unsettled_ = false;  // The primary's last round trip was far from the usual.
   double radio_loss_ = 0;   // Of the last few heartbeats to standbys.
   Duration probe_gap_{};    // The least.
+  Duration radio_gap_{};    // Likewise, for the air that probes take.
   bool in_turn_ = false;
 };
 
