@@ -22,7 +22,8 @@ class Lone final : public Logic, private ModelListener {
       : Logic(now, options, network, model.sensors(), 1, seed),
         model_(model, *this, {options.slots, options.max_batch}, ~seed, options.warn),
         slots_(options.slots),
-        lender_(borrowers_, slots_, seed) {}
+        lender_(borrowers_, slots_, seed),
+        phase_(Random(seed + 1).uniform(0, 1)) {}
 
   void on_timer(Instant now) override {
     model_.on_timer(now);
@@ -182,6 +183,10 @@ class Lone final : public Logic, private ModelListener {
     call.start_by = kNever;
     call.started = now;
     call.usual = usual_time(call.rows.size());
+    if (call.rows.size() > 1) {
+      model_.hasten_trial(std::exchange(phase_, 0));
+      if (model_.trial_follows()) call.then = call.usual;
+    }
     // The model may have gone, or the rows been cancelled, while they gathered.
     if (!borrowers_.has_model() || call.wanted_until() <= now) {
       return finish(now, slot, ModelOutputs(call.rows.size(), fail("never started")));
@@ -225,12 +230,12 @@ class Lone final : public Logic, private ModelListener {
 
   // Follows the model's limit, and gives it an idle slot if it is due for a trial. True if the
   // relays should hear of a change.
-  bool review_slots(Instant now) {
+  bool review_slots(Instant now, Duration foreseen = {}) {
     const bool resized = slots_.resize(model_.capacity().slots);
     Slot* idle = borrowers_.serving() ? slots_.any_idle() : nullptr;
     if (idle == nullptr || !model_.start_trial(now, CallId{calls_ + 1})) return resized;
     *idle = {.lent_to = idle->lent_to,
-             .call = Call{.id = CallId{++calls_}, .started = now},
+             .call = Call{.id = CallId{++calls_}, .started = now, .usual = foreseen},
              .spare = false};
     return true;
   }
@@ -238,7 +243,7 @@ class Lone final : public Logic, private ModelListener {
   void finish(Instant now, Slot& slot, ModelOutputs outputs) {
     Call call = slot.finish(now);
     const LinkId holder = slot.lent_to;
-    const bool changed = review_slots(now);
+    const bool changed = review_slots(now, call.then);
     const Duration took = now - call.started - model_.waited();
     const Duration waited = call.waited + model_.waited();
     view_.worked += took;
@@ -270,6 +275,8 @@ class Lone final : public Logic, private ModelListener {
   MeasuredModel model_;
   Slots slots_;
   Lender lender_;
+  // Servers that began together would otherwise all stop for their trials at once.
+  double phase_;
   std::uint64_t calls_ = 0;
 };
 

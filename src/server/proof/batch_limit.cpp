@@ -126,6 +126,8 @@ void BatchLimit::join() {
   if (!std::exchange(has_joined_, true) && made_up_ > 0) proof_.forget_frames();
 }
 
+bool BatchLimit::trial_follows() const { return unchecked_ + 1 >= kProofLastsBatches; }
+
 bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs) {
   if (most_ == 1) return true;
   if (rows.size() == 1) {

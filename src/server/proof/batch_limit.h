@@ -55,6 +55,8 @@ class BatchLimit {
 
   // As BatchProof's, but none unless one is due.
   std::vector<ModelRow> next_trial(Instant now, const Curve& curve);
+  // A trial will fall due as the next batch ends.
+  [[nodiscard]] bool trial_follows() const;
   // The model has yet to answer a call of this size.
   [[nodiscard]] bool may_compile(int size) const { return size > compiled_; }
   // False if the trial's time is not to be believed.
