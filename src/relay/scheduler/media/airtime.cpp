@@ -94,7 +94,8 @@ constexpr double kLeastShare = 0.02;
 constexpr double kPicturesFadeS = 1;
 // A picture takes six times its size of the line. Frames are paced until a short queue drops
 // some, and a picture that meets them is lost with them (journal/takeover.md).
-constexpr double kPictureMbitForAByte = 6 * 8e-6;
+constexpr double kPictureTakes = 6;
+constexpr double kPictureTakesOfTimedLine = 1.5;  // There frames keep under the line's true rate.
 constexpr int kSweepsInLacking = 30;
 
 double with_parity(double bytes, double loss) {
@@ -106,6 +107,10 @@ double with_parity(double bytes, double loss) {
 double mbit_of(const RobotLink& robot, double loss = 0) {
   const std::size_t goal_bytes = robot.held.has_goal ? robot.goal().size() : 0;
   return 8e-6 * with_parity(robot.frame_bytes() + static_cast<double>(goal_bytes), loss);
+}
+
+double picture_mbit(const Resource& line, double bytes) {
+  return 8e-6 * bytes * (line.has_forecast() ? kPictureTakesOfTimedLine : kPictureTakes);
 }
 
 double radio_bit_s(const RobotLink& robot) {
@@ -258,7 +263,8 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
 
 void Airtime::on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown) {
   robot.air.pictures_bytes_s += static_cast<double>(bytes) / kPicturesFadeS;
-  if (is_shown) robot.air.line->on_sent(now, kPictureMbitForAByte * static_cast<double>(bytes));
+  if (is_shown)
+    robot.air.line->on_sent(now, picture_mbit(*robot.air.line, static_cast<double>(bytes)));
 }
 
 void Airtime::on_offer(const ServerLink& server) {
@@ -330,7 +336,7 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     RadioCell& cell = *air.cell;
     air.pictures_bytes_s = air.pictures_bytes_s < 1 ? 0 : kept * air.pictures_bytes_s;
     cell.standing += air.frame_s * air.pictures_bytes_s / robot.frame_bytes();
-    pictures_mbit_s_ += kPictureMbitForAByte * air.pictures_bytes_s;
+    pictures_mbit_s_ += picture_mbit(line_, air.pictures_bytes_s);
     cell.standing += air.heartbeat_s * robot.heartbeats_each_s();
     cell.every_frame += air.frame_s / robot.timing.frame_period_s();
     cell.beat_s += air.heartbeat_s;
