@@ -33,6 +33,7 @@ void carry_goal(Instant now, const Pilot& pilot, RelayLink& to) {
 bool FrameSender::offer(Instant now, RelayLink& primary, const CameraFrame& frame,
                         Duration least_gap) {
   if (frame.captured - std::max(kLeastFrameGap, least_gap) < sent_capture_) return false;
+  goal_waits_ = false;
   send_goal(now, &primary);
   if (!has_room(now, primary) || !can_arrive_in_time(now, primary.path(), frame.captured))
     return false;
@@ -44,11 +45,13 @@ bool FrameSender::offer(Instant now, RelayLink& primary, const CameraFrame& fram
 void FrameSender::on_attached(const RelayLink& primary) {
   goal_sender_.on_attached(primary.goal_digest);
   carried_goal_ = 0;
+  goal_waits_ = true;
   losses_ = {};
 }
 
 void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary) {
   if (frame_sent_ <= left.path().echoed()[0] || now - kResendWithin >= frame_sent_) return;
+  goal_waits_ = false;
   send_goal(now, &primary);
   wire::Frame& frame = *last_frame_.mutable_frame();
   frame.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
@@ -75,6 +78,7 @@ void FrameSender::on_echo(Instant now, RelayLink& from, const wire::Echo& echo, 
 }
 
 void FrameSender::on_current_echo(const wire::Echo& echo) {
+  goal_waits_ = echo.short_of_air() && !echo.has_send_from_us();
   if (carried_goal_ != 0) return;
   goal_sender_.on_echo(wire::to_instant(echo.heartbeat_sent_us()), echo.goal_digest());
 }
@@ -113,7 +117,7 @@ void FrameSender::send_goal(Instant now, RelayLink* primary) {
     carried_goal_ = 0;
     primary->courier.drop_all();
   }
-  if (!goal_sender_.take_turn(now, digest, pilot_.goal_image().size())) return;
+  if (goal_waits_ || !goal_sender_.take_turn(now, digest, pilot_.goal_image().size())) return;
   carry_goal(now, pilot_, *primary);
   if (primary->courier.busy()) carried_goal_ = digest;
 }

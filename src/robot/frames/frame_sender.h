@@ -73,6 +73,8 @@ class FrameSender {
   Instant unanswered_since_ = kNever;  // When the first left, since one reached any relay.
   FrameLosses losses_;
   GoalSender goal_sender_;
+  // In a full cell, until the relay asks for a frame. All robots may have attached at once.
+  bool goal_waits_ = false;
   std::uint64_t carried_goal_ = 0;  // The digest of the one that is on its way in parts, if any.
 };
 

@@ -207,7 +207,7 @@ void Attachment::maintain(Instant now, const std::string& version) {
 
 RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   const RelayLink* current = primary();
-  if (current == nullptr) return standby(now);
+  if (current == nullptr) return roster_.awaits_best(now) ? nullptr : standby(now);
   if (now >= current->path().overdue_at()) return refuge(now);
   RelayLink* other = standby(now);
   if (other == nullptr || is_preferred(now, *other, wants_plans)) return other;
