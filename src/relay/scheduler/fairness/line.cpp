@@ -10,6 +10,7 @@ namespace {
 
 // What a turn is owed has this much to spare.
 constexpr double kNearEnoughM = 0.03;
+constexpr double kCreeps = 0.03;  // Of its top speed.
 constexpr Duration kLookAhead = 20s;
 // Of its usual length: what a turn is counted at, in looking ahead.
 constexpr double kShortTurn = 0.8;
@@ -40,6 +41,11 @@ void Line::add(RobotLink& robot, const Rhythm& rhythm) {
 void Line::order(Instant now, std::span<RobotLink* const> driving) {
   std::ranges::stable_sort(places_, {},
                            [](const Place& place) { return std::pair(place.fresh, place.due); });
+  awaited_tiers_ = 0;
+  for (const Place& place : places_) {
+    if (place.due < now && !place.robot->would_crawl())
+      awaited_tiers_ |= place.robot->prospect.tiers;
+  }
   struct Ahead {
     int turns = 0;  // That run side by side.
     int places = 0;
@@ -69,6 +75,10 @@ void Line::order(Instant now, std::span<RobotLink* const> driving) {
         std::clamp(kCutEachSecondLate * ahead.late_s, -kMostDrawnOut, ahead.cuts / ahead.places);
     pressures_[peers] = {ahead.first_due, 1 - cut};
   }
+}
+
+bool Line::passes_over(const RobotLink& robot) const {
+  return robot.prospect.speed < kCreeps && (robot.prospect.tiers & awaited_tiers_) != 0;
 }
 
 // Robots that need other servers may be waiting for this one's all the same.

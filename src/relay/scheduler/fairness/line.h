@@ -34,6 +34,8 @@ class Line {
 
   [[nodiscard]] Pressure pressure_on(const RobotLink& robot) const;
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+  // It would only creep, on servers for which a robot that can drive is overdue.
+  [[nodiscard]] bool passes_over(const RobotLink& robot) const;
 
  private:
   // Those who wait for the same thing: Prospect::peers, and the site if that is over its plan, or
@@ -47,6 +49,7 @@ class Line {
 
   std::vector<Place> places_;
   std::map<Rivals, Pressure> pressures_;
+  std::uint64_t awaited_tiers_ = 0;
 };
 
 }  // namespace leash::relay
