@@ -32,6 +32,7 @@ struct OnAir {
   double duty = 1;              // The share of the time for which both let it drive.
   double calls_each_s = INFINITY;  // That its parts of them carry.
   bool line_is_full = false;
+  bool line_is_paced = false;
   int line_rows = 1;       // The frames of one call that it then takes without a long queue.
   bool rationed = false;   // Some robot of its cell has less air than slots.
   bool on_line = false;    // Its cell is its customer's line.

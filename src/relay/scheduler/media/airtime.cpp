@@ -226,6 +226,7 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
                                                 Resource(on_line ? kUsualLineCapacity : of_radio)});
     }
     air.cell = cell;
+    air.rationed = cell->air.full();
   }
   forecast_frame(robot);
 }
@@ -285,7 +286,7 @@ bool Airtime::must_wait(Instant now, const RobotLink& robot, const ServerLink& s
 }
 
 void Airtime::on_request(Instant now, const RobotLink& robot, const ServerLink& server) {
-  if (server.beyond_line() && robot.air.line != nullptr && robot.air.line->limits())
+  if (server.beyond_line() && robot.attached() && robot.air.line_is_paced)
     robot.air.line->on_sent(now, mbit_of(robot, server.channel.outbound_loss()));
 }
 
@@ -296,6 +297,7 @@ void Airtime::on_answer(const RobotLink& robot, const Job& job) {
   const double packets = std::ceil(far_frame_mbit_ / (8e-6 * wire::kMaxDatagramBytes));
   if (job.spread == 0s || packets < kTellingPackets) return;
   line_rates_.push_back(far_frame_mbit_ * (1 - 1 / packets) / to_seconds(job.spread));
+  line_.on_timed(far_frame_mbit_, far_frame_mbit_ / line_rates_.back());
   line_timed_ = job.sent;
 }
 
@@ -348,6 +350,9 @@ void Airtime::sweep(Instant now, Fleet& fleet, const Shares& shares) {
     air.lift_ration();
     air.rationed = false;
     air.line_is_full = line_lack_.full.on();
+    // A fast line's limit is more likely that of a bad spell, and pacing would draw that out.
+    air.line_is_paced =
+        air.line_is_full || line_.has_forecast() || (line_.limits() && timed_mbit_s_ == INFINITY);
     air.line_rows =
         static_cast<int>(std::clamp(kLongestBurstS * line_.capacity() / mbit_of(robot), 1.0, 1e3));
     air.line_mbit = far_share_.get() * mbit_of(robot);

@@ -160,13 +160,11 @@ void Resource::correct(Instant now) {
 
 double Resource::worth_a_try() const {
   const double by_rate = std::min(forecast_, kTriedOfRate * std::ranges::min(rates_));
-  return std::max(eased_, rate_misled_ ? 0 : by_rate);
+  // Where frames must be paced, a wrong try would drop most of them. So it takes a measured rate.
+  return std::max(clear_at_ == Instant::min() ? eased_ : 0, rate_misled_ ? 0 : by_rate);
 }
 
-// Where frames must be paced, a wrong try would drop most of them.
-bool Resource::is_in_dip() const {
-  return capacity_ < kDipUnder * worth_a_try() && clear_at_ == Instant::min();
-}
+bool Resource::is_in_dip() const { return capacity_ < kDipUnder * worth_a_try(); }
 
 void Resource::move_ceiling(bool quicker_than_forecast, double span_s) {
   if (jams_ == 2) ceiling_ = std::max(kCeilingAfterJam * ceiling_, kLowestCeiling * forecast_);
