@@ -43,8 +43,9 @@ constexpr double kAmpleLine = 2;
 constexpr double kLossOfAFullLine = 0.005;
 constexpr double kDetourS = 0.06;
 constexpr double kLongestBurstS = 0.015;
-// On a faster line, a frame takes no longer than a path's jitter, and shows no rate.
-constexpr double kFastestTimedLine = 35;  // Mbit/s.
+// A faster line's queue holds many frames, and a slow server could pass for such a line.
+constexpr double kFastestTimedLine = 100;  // Mbit/s.
+constexpr Duration kTellingSpread = 2ms;  // A busy server may read even two packets that far apart.
 constexpr double kBookedOfTimedLine = 0.75;
 constexpr std::size_t kFewestLineRates = 3;
 constexpr Duration kLineRateLasts = 10s;  // Requests that go in parts show none.
@@ -271,7 +272,8 @@ void Airtime::on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool 
 void Airtime::on_offer(const ServerLink& server) {
   if (!server.beyond_line()) return;
   // On a line that is far faster than its load, and loses nothing, a delay is more likely a detour.
-  const bool is_ample = timed_mbit_s_ > kAmpleLine * line_.load() && timed_mbit_s_ < INFINITY &&
+  const bool is_ample = timed_mbit_s_ > kAmpleLine * std::max(line_.load(), line_.booked()) &&
+                        timed_mbit_s_ < INFINITY &&
                         server.channel.outbound_loss() < kLossOfAFullLine;
   const double bearable_s = is_ample
                                 ? kDetourS
@@ -295,8 +297,11 @@ void Airtime::on_answer(const RobotLink& robot, const Job& job) {
   if (!job.beyond_line) return;
   line_.on_carried(far_frame_mbit_ = mbit_of(robot));
   const double packets = std::ceil(far_frame_mbit_ / (8e-6 * wire::kMaxDatagramBytes));
-  if (job.spread == 0s || packets < kTellingPackets) return;
-  line_rates_.push_back(far_frame_mbit_ * (1 - 1 / packets) / to_seconds(job.spread));
+  if (!job.spread || packets < kTellingPackets) return;
+  const double mbit_s =
+      far_frame_mbit_ * (1 - 1 / packets) / to_seconds(std::max(*job.spread, 1us));
+  line_rates_.push_back(*job.spread < kTellingSpread ? std::max(mbit_s, 2 * kFastestTimedLine)
+                                                     : mbit_s);
   line_.on_timed(far_frame_mbit_, far_frame_mbit_ / line_rates_.back());
   line_timed_ = job.sent;
 }
@@ -309,7 +314,9 @@ void Airtime::forecast_line(Instant now) {
   const bool is_timed = rates.size() >= kFewestLineRates && line_timed_ > now - kLineRateLasts;
   timed_mbit_s_ = is_timed ? rates[rates.size() / 2] : INFINITY;
   const double fastest = kFastestTimedLine * (line_.has_forecast() ? kLineRateMoved : 1);
-  const double forecast = timed_mbit_s_ < fastest ? kBookedOfTimedLine * timed_mbit_s_ : INFINITY;
+  const double forecast = timed_mbit_s_ < fastest && timed_mbit_s_ > line_.load()
+                              ? kBookedOfTimedLine * timed_mbit_s_
+                              : INFINITY;
   if (std::max(forecast, line_.forecast()) > kLineRateMoved * std::min(forecast, line_.forecast()))
     line_ = Resource(forecast);
 }

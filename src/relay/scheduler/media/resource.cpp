@@ -72,7 +72,7 @@ constexpr double kMostLeisure = 8;
 constexpr double kLeisurelyLoad = 0.4;
 // The capacity settles at about seven eighths of the true rate, and frames leave at that rate.
 constexpr double kPace = 1.15;
-constexpr double kPaceOfForecast = 1.1;  // At most. Offers and receipts cross the line too.
+constexpr double kPaceOfForecast = 1.18;  // At most. Offers and receipts cross the line too.
 constexpr Duration kLongestBacklog = 5ms;
 
 }  // namespace

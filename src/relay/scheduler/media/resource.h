@@ -51,6 +51,7 @@ class Resource {
   [[nodiscard]] bool has_forecast() const { return forecast_ < INFINITY; }
   [[nodiscard]] bool limits() const { return capacity_ < INFINITY; }
   [[nodiscard]] double capacity() const { return capacity_; }
+  [[nodiscard]] double booked() const { return booked_; }
   // What has really crossed, lately.
   [[nodiscard]] double load() const { return lately_; }
   // For this relay's turns, and what they have left of it.
