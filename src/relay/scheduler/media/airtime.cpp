@@ -232,7 +232,7 @@ void Airtime::on_heartbeat(Instant now, RobotLink& robot) {
   forecast_frame(robot);
 }
 
-void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
+void Airtime::on_frame(Instant now, RobotLink& robot, bool in_a_rush) {
   OnAir& air = robot.air;
   // Its air has been spent.
   if (air.asked && robot.turn) {
@@ -245,7 +245,7 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   const double delay_s = delay_of(now, air, robot.held.sent_s);
   const double took_s = to_seconds(robot.channel.last_took());
   const std::size_t bytes = robot.held.observation.size();
-  if (air.site != nullptr && !read_late && bytes >= kTellingPackets * wire::kMaxDatagramBytes) {
+  if (air.site != nullptr && !in_a_rush && bytes >= kTellingPackets * wire::kMaxDatagramBytes) {
     air.site->line.add({seconds_at(now) - took_s, seconds_at(now),
                         kLineOverhead * 8 * static_cast<double>(bytes - wire::kMaxDatagramBytes),
                         radio_bit_s(robot)});
@@ -253,7 +253,9 @@ void Airtime::on_frame(Instant now, RobotLink& robot, bool read_late) {
   }
   Resource& cell = air.cell->air;
   cell.on_carried(air.frame_s);
-  if (read_late) return;
+  // A rush shows no lasting queue. But a frame that is quick even then shows that a cut is
+  // outdated.
+  if (in_a_rush && (!air.rationed || delay_s > air.frame_s + kLeastBearableS)) return;
   cell.on_timed(air.frame_s, delay_s);
   if (!air.on_line && robot.profile().radio().kbit_s() == 0)
     return cell.on_delay(delay_s, kUnnamedBearableS);

@@ -63,7 +63,7 @@ struct RadioCell {
 class Airtime {
  public:
   void on_heartbeat(Instant now, RobotLink& robot);
-  static void on_frame(Instant now, RobotLink& robot, bool read_late = false);
+  static void on_frame(Instant now, RobotLink& robot, bool in_a_rush = false);
   // A person's pictures come before all turns. The desk is taken to be beyond the line.
   static void on_picture(Instant now, RobotLink& robot, std::size_t bytes, bool is_shown);
   void on_offer(const ServerLink& server);

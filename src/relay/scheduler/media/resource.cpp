@@ -191,11 +191,12 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     const double ease = 1 - strain;
     if (is_in_dip()) {
       capacity_ = worth_a_try();
-      rate_misled_ = true;
+      rate_tried_ = true;
       if (dipped_s_ < kDrainsS) eased_ *= kDipRetried;
       return;
     }
     if (!overflows) eased_ += (used - eased_) * span_s / kEasedS;
+    rate_tried_ &= lacked_;
     rate_misled_ &= lacked_;
     if (lacked_) {
       // Paced frames hardly queue until they jam, so they give no warning of the last limit.
@@ -211,6 +212,7 @@ void Resource::judge(double used, double queued_s, double bearable_s, double spa
     return;
   }
   leisure_ = 0;
+  rate_misled_ |= rate_tried_;
   // One slow span may be a stall of this relay.
   if (slow_ == 1) slow_capacity_ = capacity_;
   if (slow_ == 1 && !limits()) return;

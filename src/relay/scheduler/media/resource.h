@@ -94,7 +94,8 @@ class Resource {
   double eased_ = 0;               // The load that has crossed with no queue, in a fading mean.
   double dipped_s_ = 0;            // For which the capacity has been far under that.
   std::array<double, 2> rates_{};  // At which the last two crossed.
-  bool rate_misled_ = false;       // It has been tried, and the room has lacked ever since.
+  bool rate_tried_ = false;        // And the room has lacked ever since.
+  bool rate_misled_ = false;       // Frames have queued since then, too.
   int jams_ = 0;                   // Spans in a row in which frames queued far too long,
   int slow_ = 0;                   // and too long at all.
   double slow_used_ = 0;           // Near the start of those.
