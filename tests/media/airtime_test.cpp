@@ -109,6 +109,41 @@ TEST(Airtime, RobotsSendEveryFrameOnlyWhileTheirCellHasRoom) {
   EXPECT_GT(run.report.fresh_share, 0.8);  // With every frame it is 0.28.
 }
 
+TEST(Airtime, ARouteThatKeepsChangingCostsLittleMoreThanTheLongerOne) {
+  const auto metres = [](std::string_view when) {
+    double sum = 0;
+    for (const int seed : {1, 2, 3, 4}) {
+      sum += Simulated(fmt::format(R"(seed = {}
+        warmup_s = 12
+        duration_s = 20
+        places = [{{name = "zone", relays = 0}}, {{name = "site", line_mbit_s = 200}}]
+        paths = [{{between = ["site", "zone"], round_trip_ms = 10, jitter_ms = 2}}]
+        robots = [{{place = "site", count = 10, trip_m = [99], frame_kb = 32, sync_ms = 10, camera_ms = 45}}]
+        servers = [{{place = "zone", count = 1, batch_curve = [42.3, 56.0, 66.1, 79.3, 87.2], median_ms = 42.3, sigma = 0.06, tail_share = 0}}]
+        faults = [{{kind = "link", target = "pool", delay_ms = 15, {}}}])",
+                                   seed, when))
+                 .report.metres;
+    }
+    return sum;
+  };
+  // It is 0.99, and 0.91 if each change passes for a jam.
+  EXPECT_GT(metres("at_s = 12, for_s = 1, every_s = 2"), 0.94 * metres("at_s = 0"));
+}
+
+TEST(Airtime, HeartbeatsDoNotSwampASlowCell) {
+  double fresh_share = 0;
+  for (const int seed : {1, 2, 3}) {
+    fresh_share += Simulated("seed = " + std::to_string(seed) + R"(
+      duration_s = 10
+      relays.count = 2
+      radios = {cells = 1, crowded_cells = 0, mbit_s = [6]}
+      robots = {count = 20, frame_kb = 1, trip_m = [200]}
+      servers = {count = 30, median_ms = 120})")
+                       .report.fresh_share;
+  }
+  EXPECT_GT(fresh_share / 3, 0.75);  // At their usual rate, it is 0.6.
+}
+
 TEST(Airtime, JitterOnALineDoesNotStopRobotsThatHardlyUseIt) {
   for (const int seed : {1, 2, 3}) {
     const Simulated run("seed = " + std::to_string(seed) + R"(

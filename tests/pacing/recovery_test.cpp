@@ -56,6 +56,32 @@ TEST(Recovery, APoolThatWasFarTooSlowIsSoonAllInUse) {
   EXPECT_GT(fresh_share, 0.75);
 }
 
+TEST(Recovery, ManyServersOfOneSlotReturnAfterALongSlowSpell) {
+  for (const int seed : {1, 2, 3, 4}) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      warmup_s = 30
+      duration_s = 6
+      relays.count = 2
+      limits = {expire_after_ms = 1500}
+      robots = [{count = 40, trip_m = [200, 300], frame_kb = 1}]
+      servers = [{count = 32, slots = 1}]
+      faults = [{at_s = 10, for_s = 20, kind = "slow", target = "pool", factor = 3}])");
+    EXPECT_GT(run.report.fresh_share, 0.5) << seed;
+  }
+}
+
+TEST(Recovery, RobotsReturnToTheirOwnRelayAfterALongOutageOfTheRadio) {
+  const Simulated run(R"(warmup_s = 12
+    duration_s = 4
+    relays.count = 7
+    radios = {cells = 1, crowded_cells = 0, rejoin_s = 0.2}
+    robots = {count = 20, trip_m = [200], frame_kb = 4}
+    servers = {count = 20, median_ms = 120}
+    faults = [{kind = "radio_down", target = "wifi", at_s = 4, for_s = 8}])");
+  EXPECT_LT(run.report.relay_moves, 20);  // If each takes the first that answers, 43 to 83.
+  EXPECT_GT(run.report.fresh_share, 0.6);
+}
+
 TEST(Recovery, AWrongServerThatIsMostOfThePoolIsProbedOften) {
   expect_fresh_on_every_seed(R"(
     warmup_s = 20

@@ -33,5 +33,20 @@ TEST(Ride, GoesForMetresOnAPoolThatIsFarShortUnlessTheOperatorWantsItSmooth) {
   EXPECT_GT(smooth.metres, 0.6 * usual.metres);
 }
 
+TEST(Ride, LoneServersRoutineTrialsJoltFewRobots) {
+  double jolts_per_m = 0;
+  for (const int seed : {1, 2, 3, 4}) {
+    jolts_per_m += Simulated("seed = " + std::to_string(seed) + R"(
+      warmup_s = 12
+      duration_s = 12
+      places = [{name = "zone", relays = 0}, {name = "site"}]
+      paths = [{between = ["site", "zone"], round_trip_ms = 10}]
+      robots = [{place = "site", count = 62, trip_m = [99], camera_ms = 40, sync_ms = 10, frame_kb = 4}]
+      servers = [{place = "zone", count = 6, batch_curve = [42.3, 56.0, 66.1, 79.3, 87.2], median_ms = 42.3, sigma = 0.06, tail_share = 0}])")
+                       .report.jolts_per_m;
+  }
+  EXPECT_LT(jolts_per_m / 4, 0.07);  // It is 0.045, and 0.09 if all come at once and unannounced.
+}
+
 }  // namespace
 }  // namespace leash::sim

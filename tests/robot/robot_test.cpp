@@ -49,6 +49,7 @@ class PuppetRelay final : public rig::Puppet {
   std::optional<wire::Ticket> ticket;
   wire::Ticket brought;
   bool in_turn = true;
+  bool has_air = true;
   bool silent = false;
   std::string goal;
   int goals = 0;
@@ -76,7 +77,7 @@ class PuppetRelay final : public rig::Puppet {
     if (ticket) *echo.mutable_ticket() = *ticket;
     echo.set_cause(cause);
     echo.set_goal_digest(wire::goal_digest(goal));
-    echo.set_send_from_us(0);
+    has_air ? echo.set_send_from_us(0) : echo.set_short_of_air(true);
     if (!frames.empty()) echo.set_frame(frames.back().id().number());
     echo.set_epoch(message.heartbeat().epoch());
     switchboard_.after(delay + heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
@@ -419,6 +420,17 @@ TEST_F(RobotTest, AGoalImageCrossesOnceAndAgainIfItIsLostOrTheRelayDies) {
   drive_for(*standby_, 3s);
   EXPECT_EQ(standby_->goals, 3);
   EXPECT_EQ(standby_->goal, shelf);
+}
+
+TEST_F(RobotTest, InAFullCellAGoalImageWaitsUntilAFrameIsAskedFor) {
+  east_.has_air = west_.has_air = false;
+  board_.run_for(1s);
+  robot_.pilot().set_instruction(board_.now(), "go", "a shelf");
+  board_.run_for(2s);
+  EXPECT_EQ(primary_->goals, 0);
+  east_.has_air = west_.has_air = true;
+  drive_for(*primary_, 1s);
+  EXPECT_EQ(primary_->goal, "a shelf");
 }
 
 TEST_F(RobotTest, ARelayThatHasTakenAGoalImageGetsALostOneAgainAtOnce) {
