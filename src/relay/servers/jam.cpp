@@ -45,6 +45,8 @@ void Jam::sweep(Instant now, const Pool& pool) {
   // Servers that are known to share need not first be late.
   const bool is_known = soloist_ == LinkId{} && solo_call_ > 0s && !rest_.is_clear();
   if (is_well && !(is_known && is_slowed(call_.get(), solo_call_))) well_ = now;
+  // A relay that was held up itself has not watched its servers meanwhile.
+  if (std::exchange(swept_, now) < now - kJamShowsIn / 2) well_ = now;
   const bool is_jammed = well_ < now - kJamShowsIn && now >= next_trial_;
 
   if (soloist_ != LinkId{}) {

@@ -30,6 +30,7 @@ class Jam {
   FadingMean<Duration> call_;
   Instant late_ = Instant::min();
   Instant well_ = Instant::min();
+  Instant swept_ = Instant::min();
   Instant next_trial_ = Instant::min();
   Backoff between_trials_{4s, 2min};
   std::size_t trials_ = 0;
