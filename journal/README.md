@@ -200,7 +200,8 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Keeping far slots full](far-slots.md) | current |
 | [Lending slots](lending.md) | current, but spreading robots by hash is replaced by [cells.md](cells.md) |
 | [Pods: forming batches at the GPUs](pods.md) | current |
-| [Where the estate's ride is lost](estate-ride.md) | current |
+| [Where the estate's ride is lost](estate-ride.md) | current, with [estate-scale.md](estate-scale.md) |
+| [Why the whole estate rode worse than a twentieth of it](estate-scale.md) | current |
 | [Cadence and lanes](lanes.md) | replaced by [counting.md](counting.md) |
 | [Renewing long leases](renewals.md) | replaced by [counting.md](counting.md) |
 | [Scheduling by value and price](value-and-price.md) | replaced by [counting.md](counting.md) |

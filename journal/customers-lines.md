@@ -21,7 +21,7 @@ Above 35 Mbit/s a frame takes no longer than the path's jitter. One false readin
 | --- | --- |
 | booking the line | The three shops: fresh 0.95 to 0.98, and waits under 2 s. The estate's 64 robots on its fullest lines: fresh 0.85 and 0.91 became 0.96, and waits of 13 s became 4. |
 | a robot paces its parts once a probe shows that a queue dropped the last of them | A lone robot on 2 Mbit/s, behind a queue of 100 ms: a wait of 21 s became 7. Each frame had lost one packet, which was too few to count as an overflow, and took 370 ms for 104. |
-| turns on a line aim at half of the longest wait | On lines at a quarter, the mean longest wait of the two fullest shops that can drive fell from 13 and 14 s to 10 and 11. |
+| turns on a line aim at half of the longest wait, and [now at a third](estate-scale.md) | On lines at a quarter, the mean longest wait of the two fullest shops that can drive fell from 13 and 14 s to 10 and 11. |
 | the choice of batches and ride leaves out a customer's robots that stand for their own line | Under the noise here. [Plans](customers-plans.md) need it. |
 | no frame is asked for while one waits for a slot | Not measured alone. A prototype without pods cut unused bytes from 22% to 13%. With pods few frames wait at the hub. |
 

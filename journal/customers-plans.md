@@ -6,7 +6,7 @@ A customer whose demand quadruples must cost the others under 2%. Hubs had only 
 
 ## The rule
 
-A site's plan is the sum of its keys' weights, each counted up to 1, in robots that drive at once. Beyond its plan a site is rationed as on a full radio cell, to its plan and its part of what is spare.
+A site's plan is a number of robots that drive at once, which its keys' weights give. Beyond its plan a site is rationed as on a full radio cell, to its plan and its part of what is spare.
 The hub leaves its waiting robots out when it sizes batches, chooses the ride and asks for credit. Weights are scaled so that each site weighs what it may drive.
 
 | option | why not |
@@ -16,7 +16,33 @@ The hub leaves its waiting robots out when it sizes batches, chooses the ride an
 | a plan learnt from the site's past | It is lost with a hub, and takes each morning's start for a surge. |
 | one number for the site, in its keys | Hubs in three zones would have to agree on how to divide it. Parts that come with each key add up by themselves. |
 
-So the vendor states the plan. A site whose keys all have the default weight of 1 is within its plan even when all of its robots drive, and the pool must be sized for that.
+So the plan is what the vendor issued when it made the site: by default, all of those robots at once.
+
+## What holds by default
+
+At first each added key raised the plan, so growth cost the others nothing only if the vendor had thought of `--weight`. Now `leash keys issue` gives added robots the weight that keeps the plan.
+A hub counts the least weight of a site's keys for all of them, so the older keys need no change, and weights under 1 no longer rank robots within a site.
+
+| option | why not |
+| --- | --- |
+| added keys bring no plan | A shop whose first robot is switched off would have none, and its second would stand. |
+| the least weight counts for heavy keys too | It took a sixth from a site that had ranked four robots above the rest. |
+| refusing to add a robot without `--weight` | It is as safe, but is no default. |
+
+These are on `bench/estate.py --pod 10`, on seeds 2 and 3, with the weights that the commands give, and [a small patch](paths/estate-small-places.patch) that the product lacks. The site's line and cells grow with it.
+
+| demand grows fourfold because | the others' metres |
+| --- | --- |
+| 25 robots become 100 | -0.8%, +0.3% |
+| 100 become 400 | -0.6%, -0.5% |
+| the same 100 want to drive for 87% of the time, not 19%, on a pool of 22 GPUs that was sized for the 19% (seed 2) | **-10.5%** |
+
+**No default can mend the last row.** Take two sites with 100 keys each, of which one is mostly idle, on a pool that just carries both. Then the idle one wakes. Keys, demand and pool are now the same whichever of the two it was,
+and 2% would require opposite verdicts. Only a memory of the past, or the vendor's word, tells them apart. A memory is lost with a hub, and takes each morning for a surge. A share by keys would not help either: that site has a quarter of the keys.
+So a pool that is smaller than the sum of its plans needs `--weight`.
+
+The default has a cost: a second robot at a shop of one halves each one's time in a full pool, until the vendor raises the plan. The command says so.
+A customer that could send its old keys to one hub and its new ones to another would get up to 1.75 times its plan for four times its robots. That was not tested.
 
 ## What each part gains
 

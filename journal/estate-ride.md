@@ -1,6 +1,6 @@
 # Where the estate's ride is lost
 
-Area: pacing. Status: current.
+Area: pacing. Status: current, with [estate-scale.md](estate-scale.md).
 
 All figures are simulated, on `bench/estate.py --pod 10`. `bench/losses.py` reads each gap's cause from the plans around it.
 
@@ -81,4 +81,4 @@ With `--fault thin-lines`, on seeds 7101 and 7102, the longest waits were 15.1 a
 | measured | 9.13 | **0.950** | **0.26** | **2.8** | **10.2** |
 | target | 8.95 | 0.96 | 0.2 | 2.5 | 8 |
 
-The worst place had a fresh share of 0.71. Robots changed hub 1,551 times with no fault, and 8.8% of the frames' bytes reached no server. Neither was traced.
+The worst place had a fresh share of 0.71. Robots changed hub 1,551 times with no fault, and 8.8% of the frames' bytes reached no server. Both [have since been traced](estate-scale.md).

@@ -14,7 +14,7 @@ Each robot also hashed its own name, so where a zone had several cells, no hub s
 ## The design
 
 - **A robot learns zones from directories.** Its config lists hubs and no zones. A zone is the hubs that one directory names, and a hub now sends its directory to a standby that asks.
-  A seed that no directory names may be in a zone yet to be found, so it is dialled every 10 s.
+  A seed that no directory names may be in a zone yet to be found, so it is dialled again after 1 s, and [at last every 10 s](estate-scale.md#why-robots-changed-hub).
 - **Distance is the least round trip,** over at least eight echoes. It only falls, so the order of zones cannot flap. A path that grows worse is left by the race of heartbeats.
 - **Three links:** two in the nearest zone that answers, and one in the next. Each zone has its own allowance of dials, or a dead zone's would use up the next one's.
 - **A site agrees without talking.** Its robots hash the site's name, to choose among hubs, among zones within 7 ms, and for their turn to go home.
@@ -69,5 +69,5 @@ Each was taken out in turn, and tests/sites/zones_test.cpp run.
 ## At five times the size
 
 With `--times 5 --pod 8` and no fault, on seed 1, this change alone gave 8.93 m, 0.926 fresh and 0.36 jolts, against 8.82, 0.917 and 0.40. In both, 14 of 15 hubs steered, and robots changed hub about 1,900 times in 40 s.
-The likely cause is that [simulated hubs are dearer than real ones](hub-cost.md#the-simulators-model), and split their cells. That was not tested. With the cut, and the changes to lines and pods, the fleet kept 67%
+The likely cause is that [simulated hubs are dearer than real ones](hub-cost.md#the-simulators-model), and split their cells. That [proved true](estate-scale.md#why-robots-changed-hub). With the cut, and the changes to lines and pods, the fleet kept 67%
 and waited up to 12.8 s. Its pace dipped to 84% as sites went home. The whole estate was not run.
