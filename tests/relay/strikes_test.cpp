@@ -286,6 +286,22 @@ TEST_P(BadTask, ThatTheModelHadAnsweredIsTestedAgainOnceItsGpusAreBack) {
   }
 }
 
+TEST(Strikes, ANewTaskLiftsAFirstBarThatIsInDoubt) {
+  FrailFleet fleet({});
+  for (FrailGpu& gpu : fleet.gpus) {
+    gpu.crashes_for = "r0";
+    gpu.loads_in = 10min;
+  }
+  fleet.board.run_for(4s);
+  ASSERT_THAT(fleet.view_of_first().reason, HasSubstr("waits for their return"));
+
+  for (FrailGpu& gpu : fleet.gpus) gpu.crashes_for = "nobody";
+  fleet.set_task(0, "go home");
+  fleet.board.run_for(4s);
+  EXPECT_GT(fleet.least_fresh_share(2s), 0.8);
+  EXPECT_EQ(fleet.bad_calls(), 2);
+}
+
 TEST(Strikes, BarEachOfSeveralRobotsThatAreGivenTheTask) {
   FrailFleet fleet({.servers = 2, .gpus = 6, .max_batch = 5, .robots = 24});
   for (int robot = 0; robot < 3; ++robot) fleet.set_task(robot, "crash");

@@ -183,6 +183,7 @@ void Strikes::on_answer(Instant now, ServerLink& server, const Job& job, const w
 void Strikes::on_new_task() {
   cleared_ = Instant::min();
   is_in_doubt_ = is_barred_;
+  if (is_barred_) bars_ = std::max(bars_, 1);  // One in doubt was not counted.
   if (bars_ == 1) barred_until_ = std::min(barred_until_, struck_);
 }
 
