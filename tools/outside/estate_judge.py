@@ -21,7 +21,7 @@ from history_judge import judge_crashes, judge_wheels
 from history_orders import EXPIRY_S, STOP_S, TRAILS_S, Restraint, judge_restraints
 from history_record import Event
 
-NAMES = rf"\b(?:{'|'.join(CUSTOMERS)}|{OWN}|{OPERATORS[OWN]}|pod-\w+|robot \d+)\b"
+NAMES = rf"\b(?:{'|'.join(CUSTOMERS)}|{OWN}|{OPERATORS[OWN]}|pod-\w+|robot \d+(?! ms))\b"
 REVOKED_S = 10
 BACK_S, STEP_S = 10, 0.25
 
