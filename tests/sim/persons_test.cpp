@@ -105,9 +105,9 @@ TEST(Persons, GetEveryFrameOnlyWhereTheLeaseIsShort) {
 }
 
 // The mean speed of a robot that shares its site's line with four others.
-double m_s_on_line(int mbit_s, double others_metres) {
+double m_s_on_line(int mbit_s, double others_metres, int first_seed = 1) {
   double m_s = 0;
-  for (int seed = 1; seed <= 4; ++seed) {
+  for (int seed = first_seed; seed < first_seed + 4; ++seed) {
     const Rescue run(fmt::format("seed = {}\nplaces = [{{name = 'zone'}}, {{name = 'shop', relays "
                                  "= 2, line_mbit_s = {}}}]",
                                  seed, mbit_s) +
@@ -126,7 +126,7 @@ double m_s_on_line(int mbit_s, double others_metres) {
 TEST(Persons, ComeFirstOnAThinLine) { EXPECT_LT(m_s_on_line(8, 60), 0.8 * -0.3); }
 
 TEST(Persons, DISABLED_ComeFirstOnALineWhoseQueueIsShorterThanAPicture) {
-  EXPECT_LT(m_s_on_line(6, 5), 0.8 * -0.3);
+  for (int seed = 1; seed <= 24; seed += 4) EXPECT_LT(m_s_on_line(6, 5, seed), 0.8 * -0.3) << seed;
 }
 
 TEST(Persons, WhoTakeManyRobotsAtOnceSendTheirOrdersToTheOthersOnlyAFewTimes) {
