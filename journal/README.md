@@ -216,6 +216,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Booking a radio's air, and a site's line](airtime.md) | current |
 | [Fewer heartbeats, and as quick a failover](heartbeats.md) | current |
 | [Keeping a full cell short of a jam](air-ceiling.md) | current |
+| [Thin lines, slow cells and long outages](thin-paths.md) | current |
 
 ## Relay
 

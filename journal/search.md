@@ -195,8 +195,8 @@ fleet that failed was run on other seeds, before and after.
 | fleet | fails on other seeds, before and after | cause | state |
 | --- | --- | --- | --- |
 | `recovery` 113 and 203 | not counted | A sound robot was [barred](strikes.md) for two calls from a heavy tail. | fixed |
-| `radios-and-places` 92 | 10 and 10 of 16 | Not traced. It had passed by luck. | known |
-| `radios-and-places` 469 | 4 and 4 of 40 | Not traced. With no fault in force, the number of robots that drive in 2 s swings between 15 and 34. | known |
+| `radios-and-places` 92 | 10 and 10 of 16 | It had passed by luck. [Every frame jammed its cell](thin-paths.md). | fixed |
+| `radios-and-places` 469 | 4 and 4 of 40 | [Bursts and probes overflowed its line](thin-paths.md). | fixed |
 | site 59 of `bench/sites.py` | 0 and 0 of 5 | Another bar of a sound robot. | fixed |
 | site 70 | 0 and 0 of 5 | A robot got its next task as it coasted out of a turn, so it was owed no distance for turning round. It stopped just short of its metre, and waited 30 s in place of 17. That rule was old. | fixed |
 
