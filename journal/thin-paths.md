@@ -46,6 +46,36 @@ Fleet 33 failed on all of 8 seeds with the wait for home alone, and on 5 once go
 No change costs GPU time. A robot whose radio is under 26 Mbit/s leaves a dead relay later, and one whose home died during a long outage starts 1.3 s later.
 On a line of known rate, a person's picture is booked at 1.5 times its size, not 6. The person then drove all that was asked on 12 of 12 seeds at 8 Mbit/s.
 
+## Results
+
+These are means of seeds 9401 to 9404, which nothing was tuned on. Fleets 21, 42, 53, 55, 92 and 469 pass on all four. Bold figures miss their target.
+
+| case | now | target |
+| --- | --- | --- |
+| `plus-40ms`: metres lost; worst gap | 81 (39 to 104); 3.2 s | 120 |
+| `everyday`: jolts; stops | 0.078; 0.61 | 0.11; 0.7 |
+| `spare-gpus` | 0.049; 0.50 | 0.05; 0.5 |
+| `everyday` without pods | 0.158; 0.85 | no worse than 505061d9, which has 0.243; 1.70 on seeds 1 to 4 |
+| a cut from all GPUs, without pods: metres lost | **23** | 12, as 505061d9 |
+| robots that leave a stalling relay within 3 s | all 200 | all |
+| a route that is 30 ms longer every other second, for ten robots | 176 m | 80% of about 185 |
+| a line that is down for 100 ms in each 500 | **116 m** | 80% of 151 |
+| their one GPU restarts | **140 m** | 80% of about 185 |
+
+The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, or 10 in 1,000, where the target is 4.** These were not traced.
+`leash sim --replay SEED --property NAME --out DIR` plays one.
+
+| property | failed | seeds |
+| --- | --- | --- |
+| `radios-and-places` | 12 | 9500304, 9500360, 9500424, 9500440, 9500524, 9500568, 9500596, 9500832, 9500860, 9501120, 9501232, 9501260 |
+| `pods` | 9 | 9500076, 9500120, 9500156, 9500200, 9500828, 9500832, 9500860, 9501060, 9501380 |
+| `batching` | 4 | 9500376, 9500568, 9500600, 9500952 |
+| `pooling` | 3 | 9500224, 9500320, 9500960 |
+| `hubs` | 3 | 9500344, 9500764, 9500876 |
+| `recovery` | 2 | 9500193, 9501226 |
+| `pinned-robots` | 1 | 9500436 |
+| `persons` | 1 | 9500656 |
+
 ## What failed, and wrong guesses
 
 - **Blaming no server for a request that the line lost** made 469 worse on an unpaced line: 54 m against 118. The breakers had been its only brake.
