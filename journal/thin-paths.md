@@ -48,7 +48,7 @@ On a line of known rate, a person's picture is booked at 1.5 times its size, not
 
 ## Results
 
-These are means of seeds 9401 to 9404, which nothing was tuned on. Fleets 21, 42, 53, 55, 92 and 469 pass on all four. Bold figures miss their target.
+These are means of seeds 9401 to 9404, which nothing was tuned on. Fleets 21, 42, 53, 55, 92 and 469 pass on all four. Bold figures miss their target. The limits of 185 m are rough estimates.
 
 | case | now | target |
 | --- | --- | --- |
@@ -75,6 +75,9 @@ The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, o
 | `recovery` | 2 | 9500193, 9501226 |
 | `pinned-robots` | 1 | 9500436 |
 | `persons` | 1 | 9500656 |
+
+None broke P1 to P5. **Seed 9500656 of `persons` fails with "hold ignored",** as it did before these changes. The flagged tick is a full brake under a hold on an area, and the robot then stops and starts again several times a second.
+The judge may have taken two short spells of the hold for one. That was not confirmed, nor why the hold comes and goes.
 
 ## What failed, and wrong guesses
 
