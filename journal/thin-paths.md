@@ -77,7 +77,7 @@ The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, o
 | `persons` | 1 | 9500656 |
 
 None broke P1 to P5. **Seed 9500656 of `persons` fails with "hold ignored",** as it did before these changes. The flagged tick is a full brake under a hold on an area, and the robot then stops and starts again several times a second.
-The judge may have taken two short spells of the hold for one. That was not confirmed, nor why the hold comes and goes.
+The judge is wrong. The log shows two spells, of ticks 726 to 729 and 741 to 742, and the judge takes tick 742 for 300 ms into one hold. An area binds a robot outside it so, for as long as the robot may have crossed the edge.
 
 ## What failed, and wrong guesses
 
