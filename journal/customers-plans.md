@@ -65,3 +65,8 @@ Six shops of six robots share two pods with a customer that grows from 20 robots
 - **A dear robot beyond its plan is never the sample** by which a hub chooses batches. With lone GPUs it had turned the ride rough for all, at a cost of 4.7%.
 
 A robot whose program is changed could attach to several hubs at once, and bring its key's part of the plan to each. That was not tested.
+
+## The test's luck
+
+Two tests compared one run with one run, and failed at -2.1% and -2.5% after changes to pods and hubs. On seeds 1 to 20 those two fleets cost the others nothing: 0.0% and +0.6%, while one run's metres vary by 1.3%.
+So a single pair fails about one time in ten with no loss at all. It also passes real losses: 7f75f6b3 loses 3.3% to added robots over those seeds, and nothing on seed 1. The tests now hold the sum of seeds 1 to 4 to the same 2%.

@@ -59,31 +59,41 @@ double others_metres(const Simulated& run) {
   return run.report.metres - run.report.places.at("big").metres;
 }
 
-void expect_only_its_plan(const Simulated& grown) {
-  const Simulated usual(estate_with({"count = 20"}));
-  EXPECT_GT(others_metres(usual), 0.9 * kOthers * 6 * 12);
-  EXPECT_GT(others_metres(grown), 0.98 * others_metres(usual));
-  EXPECT_GT(grown.report.places.at("big").metres, 0.6 * usual.report.places.at("big").metres);
+// Luck moves the others' metres in one run by over 1%, so their loss is that of four runs. Returns
+// the report of the first.
+audit::Report expect_only_its_plan(const std::string& grown_estate) {
+  std::vector<audit::Report> reports;
+  double before = 0;
+  double after = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    const std::string seeded = fmt::format("seed = {}\n", seed);
+    const Simulated usual(seeded + estate_with({"count = 20"}));
+    const Simulated grown(seeded + grown_estate);
+    EXPECT_GT(others_metres(usual), 0.9 * kOthers * 6 * 12);
+    EXPECT_GT(grown.report.places.at("big").metres, 0.6 * usual.report.places.at("big").metres);
+    before += others_metres(usual);
+    after += others_metres(grown);
+    reports.push_back(grown.report);
+  }
+  EXPECT_GT(after, 0.98 * before);
+  return reports.front();
 }
 
 TEST(CustomersPlans, FourTimesTheRobotsCostOthersLittleWhateverTheirWeights) {
-  expect_only_its_plan(
-      Simulated(estate_with({"count = 76\nweight = 0.21", "count = 4\nweight = 1000"})));
+  expect_only_its_plan(estate_with({"count = 76\nweight = 0.21", "count = 4\nweight = 1000"}));
 }
 
 // These are the weights that `leash keys` gives by default.
 TEST(CustomersPlans, RobotsThatAreAddedShareThePlanEvenlyWithTheFirst) {
-  const Simulated grown(estate_with({"count = 20", "count = 60\nweight = 0.25"}));
-  expect_only_its_plan(grown);
-  const auto& groups = grown.report.groups;
+  const auto groups =
+      expect_only_its_plan(estate_with({"count = 20", "count = 60\nweight = 0.25"})).groups;
   EXPECT_NEAR(groups.at("big-1").metres / groups.at("big-0").metres, 3, 1);
 }
 
 TEST(CustomersPlans, RobotsAtTwoHubsHaveOnePlanBetweenThem) {
-  const Simulated grown(
+  expect_only_its_plan(
       estate_with({"count = 40\nweight = 0.25", "count = 40\nweight = 0.25"}, 3,
                   "{kind = 'cut', target = 'za-relays', from = 'big-1', at_s = 0}"));
-  expect_only_its_plan(grown);
 }
 
 TEST(CustomersPlans, RobotsThatNeedFourTimesTheCallsCostOthersLittle) {
