@@ -337,7 +337,7 @@ TEST_F(Clips, ARecordingWaitsForTheArchiveAndPushesOutNoIncident) {
   clipper_->record({{1, 1'000'000'000, "recording"}});
   film(10min, 5000);
   EXPECT_EQ(kept().front(), 1);
-  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(9'000'000)));
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(8'300'000)));
   EXPECT_TRUE(clipper_->recordings().at(0).waits());
   for (int call = 0; call < 3; ++call) {
     clipper_->set_wanted_from(log::list_clips(card_)->back().number + 1);
@@ -362,7 +362,7 @@ TEST_F(Clips, ARecordingLeavesTheLogItsRoomAndKeepsItsOwnStart) {
     film(2min, 5000);
   }
   EXPECT_LE(kept().front(), 11s / kFramePeriod + 1);
-  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(9'000'000)));
+  EXPECT_THAT(bytes_on_card(), AllOf(Ge(7'000'000), Le(8'300'000)));
 }
 
 TEST_F(Clips, AnEndlessTakeoverKeepsToTheBudgetAndLeavesAMarkItsClip) {
