@@ -17,3 +17,7 @@ The fleets were run again on a smaller scale, on a virtual machine that other wo
 
 So only a robot with no priority reproduced it, and the five that the report named were in a boot's first two ticks. A deployed robot now
 refuses to start so. Whether the earlier runs lacked it is not known, and the three fleets' cause is still unknown.
+
+**Seen again** in two whole runs of the tests, beside sanitizers' builds and on a host that stalled: five tests, with one to four ticks each. One robot lost its first three. No code of the tick had changed since a run that passed.
+The tests had deleted their records, and now keep them when they fail. Thirty fleets of six, half of them on 7f75f6b3, then missed 181 ticks under the same load, and a late timer excused every one.
+One guess is not tested: that machine's kernel had moved 22 million pages to compact its memory, and a thread that waits for a moved page holds up no bare timer.
