@@ -212,6 +212,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [Ticks that were skipped with no witness](ticks-skipped-with-no-witness.md) | open |
 | [A discarded renewal counted as taken](renewal-taken-on-trust.md) | fixed |
 | [A frozen write started a plan on a frame of 519 ms](stamp-lets-old-plan-start.md) | fixed |
 | [A pause in the write of a brake command made the loop sleep on](pause-in-brake-stalls-loop.md) | fixed |
@@ -225,7 +226,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [After a stall, the next step of a ramp came too soon](known-6-jitter-not-made-up.md) | fixed |
 | [Enough freezes behind a held-up control thread ended the ticks](known-c7-ticks-end.md) | fixed |
 | [The brake came too soon after a lease's late last command](known-5-last-tick-pair.md) | fixed |
-| [Ticks that were skipped with no witness (not reproduced)](ticks-skipped-with-no-witness.md) | not reproduced |
 | [With a drifting camera, a pause of 14 ms cost a tick](known-10-stall-costs-tick.md) | fixed |
 
 ## Keys

@@ -1,6 +1,6 @@
-# Ticks that were skipped with no witness (not reproduced)
+# Ticks that were skipped with no witness
 
-Area: guard. Status: not reproduced.
+Area: guard. Status: open.
 
 **Found by** earlier runs: three fleets in the same 0.2 s, runs whose records were lost, and one boot in 900.
 
@@ -20,4 +20,8 @@ refuses to start so. Whether the earlier runs lacked it is not known, and the th
 
 **Seen again** in two whole runs of the tests, beside sanitizers' builds and on a host that stalled: five tests, with one to four ticks each. One robot lost its first three. No code of the tick had changed since a run that passed.
 The tests had deleted their records, and now keep them when they fail. Thirty fleets of six, half of them on 7f75f6b3, then missed 181 ticks under the same load, and a late timer excused every one.
-One guess is not tested: that machine's kernel had moved 22 million pages to compact its memory, and a thread that waits for a moved page holds up no bare timer.
+**A wrong guess** was that the kernel's moving of pages held the threads up, which no bare timer would show. A sixth test failed so while no page was moved.
+
+**That sixth kept its records.** The host took about 8% of the cores. The robot's tick was due at 3.903 s, and from 3.900 to 3.928 s some core's timer was late without a break: by 3.0, 2.5, 2.4, 2.4, 7.6, 4.6 and 6.3 ms.
+The audit excuses a tick only beside one stall of 8 ms. So the host is the likely cause, in pieces that are each too short to count. It is not proved, since the records name neither a timer's core nor the robot's.
+The audit was left as it is. A rule that adds up all cores' stalls would excuse most ticks on a large host. The mend is to record those cores, and add up the stalls of the robot's own.
