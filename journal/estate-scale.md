@@ -16,9 +16,10 @@ Nothing was tuned on these seeds. Bold figures miss.
 | their mean | | 9.16 | 0.965 | 0.929 | 0.18 | 1.7 | 5.5 |
 | a fifth, seed 64201 | 883cf98e | 9.01 | 0.968 | 0.929 | 0.18 | 1.7 | 4.8 |
 | the whole, seed 9301 | e7f192c3, before | 9.13 | **0.950** | **0.902** | **0.26** | **2.8** | **10.2** |
+| the whole, seed 9301 | 4af38515 | 9.17 | 0.965 | 0.925 | 0.19 | 1.7 | **8.8** |
 | the whole, seed 11 | a trial build, midway | 9.15 | **0.957** | **0.915** | **0.21** | 2.2 | **8.7** |
 
-**The whole has not been measured as it now is.** The trial build was 4a54d2cf with sooner frames and twice the patience at pods. It lacked the cure for lost handshakes, which that run led to. A later run was stopped halfway, for want of processor time.
+On 4af38515 the whole meets all but the longest wait, and its robots change hub 61 times. Seed 9301 is the one whose earlier run was studied for causes. The trial build was 4a54d2cf with sooner frames and twice the patience at pods. It lacked the cure for lost handshakes, which that run led to.
 
 ### Where the GPUs' time goes
 
