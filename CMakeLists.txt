@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(leash VERSION 0.5.0 LANGUAGES C CXX)
+project(leash VERSION 0.6.0 LANGUAGES C CXX)
 
 # The tests and the sanitizers find faults, and add nothing to the product. They are off by default
 # because they need more packages and a much longer build, and sanitizers slow the program. `./dev
