@@ -83,3 +83,42 @@ second each, and under 2.5 on one slow cell. The fake model cannot show what tha
 
 - Robots that [start together in a swamped cell](bugs/handshakes-swamp-a-cell.md) drive a fifth less at first with four relays than with one.
 - Access points on one channel are booked apart, until frames queue.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Booking a cell
+
+Sixty robots at a dock each need a 24 kB frame every 0.3 s, at 78 Mbit/s.
+
+1. A frame and its answers take 3.5 ms of air, so a turn takes 1.2% of the cell.
+2. The relay books 55% of the cell at first. Heartbeats take 6%, which leaves room for 41 turns.
+3. Each robot gets the same air for its weight, so a robot at a low rate drives for less of the time. In a cell with under two fifths of
+   the air that is wanted, a robot at 26 Mbit/s gets half as much again as one at 100.
+4. The relay asks for a later frame where one would otherwise queue behind others. On a smooth ride on [pods](../docs/pods.md), in a cell with room, it asks for a sooner one.
+5. The 55% rises to 64% while the median frame queues for less than about 15 ms, and falls while it queues for longer. In a jam it
+   falls at once to three quarters of what is crossing. A cell that has been cut to half of the 55% bears twice as long a queue.
+6. That ceiling of 64% grows by a tenth in a minute, and each jam lowers it by a twentieth. It does not hold while frames
+   cross plainly sooner than their stated rate allows.
+7. A spell of heavy loss can cut the share to under half of the load that crossed with ease before. The relay books that load again as
+   soon as frames are quick. If the cell has really shrunk, each further try is two fifths smaller. A share that is far under
+   the rate at which frames now cross rises at once too.
+
+With `uplink = "all"`, robots send every frame only while each of their relay's cells could carry all of those frames. Otherwise the relay paces them.
+
+Relays that steer robots in the same cell divide it by what those robots want.
+
+### A site's line
+
+The line to [shared servers](../docs/sites.md) is booked like a cell. Servers report how long each request's packets took to arrive, which gives the line's rate.
+
+| the line's rate | the relay |
+| --- | --- |
+| under 100 Mbit/s | books 75% of the rate at first. Calls and probes leave at under the line's rate, and batches are small, so that a short queue does not overflow. |
+| faster | books no limit until the servers' round trips show a queue. While the line is under half full and loses nothing, up to 60 ms more counts as a longer route. |
+| not known, as when frames are under 2.5 kB or go in parts | books no limit until the round trips show a queue, and paces calls from then on. |
+
+For example, 30 robots send 24 kB frames at the same moment over a line of 12 Mbit/s, whose queue holds two frames. The frames leave the relay 18 ms apart, and a robot whose frame has waited too long sends its next.
+
+While the line is full, the site's own servers are filled first. The way to servers that are not shared between sites is not booked.

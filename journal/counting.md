@@ -119,3 +119,50 @@ have a 5 fps camera in step on four slots (0.7), or one server whose calls are s
   servers get 0.8.
 - The sparest stride is not always the one with the best yield. Two robots on four slots can then take turns where
   both would fit.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+A **tier** is a set of servers that are alike in model version, speed, distance and batch size. See `src/relay`.
+
+| step | rule | file |
+| --- | --- | --- |
+| Predict | For each robot and tier, find which frames add most distance, and the slots that they take. A jolt counts as a loss, and an eased stop is never counted on. | `timing/` |
+| Share | Divide the slots by [weight](../docs/tasks.md#priority), and pass on what a robot cannot use. That gives each its turn and gap. A robot that would crawl, under 15% of its top speed, weighs less. | `scheduler/fairness/shares` |
+| Start | Take robots as they fall due, while three quarters of each turn fits. Those that few tiers suit book first. | `scheduler/fairness/line`, `bookings` |
+| Book the air | A turn must also fit its [radio cell and its site's line](../docs/airtime.md). A robot that lacks air holds up nobody in another cell. | `scheduler/media/airtime`, `resource` |
+| End | End a turn once it has had a metre and its time, unless the robot would stand for under 3 s. End it early if the pool shrinks, the metre does not come, or its instruction keeps changing. | `scheduler/turns` |
+| Spend the rest | Give spare slots to more frequent calls, while those add speed. | `scheduler/bookings` |
+| Freshen | At an expiry over 500 ms, call sooner, until plans are as fresh as at 500. That takes up to three quarters of the slots and two fifths of a cell's air, and stops while frames queue or the relay is busy. | `scheduler/freshness` |
+| Ask | Tell each robot its next useful frame. A slower tier needs an earlier frame, so robots take turns to send one: three for every two calls that the tier can make. Likewise only three count on a faster tier for each of its calls. While a batching pool is far behind, they skip five frames after a miss. | `scheduler/frames` |
+| Dispatch | Give an idle slot the frames that are due. If they do not all fit, take those whose robots would lose most by waiting for their next frame. So a robot that gathers speed goes before one that stands. A frame waits a third of a frame period, or a little over half for a batch. While its plan stays as likely to be in time, it may wait an eighth of the time between its robot's calls, or a whole period for a batch. | `scheduler/dispatcher` |
+
+On [a pod](../docs/pods.md), a relay books credit as it would slots, and sends each frame at once to its robot's pod (`scheduler/homes`).
+
+**Weights win over waits.** A robot whose share cannot buy a metre in `max_wait_s` waits longer. So does everyone,
+if the pool cannot. A robot too slow for that has no share until it first drives.
+
+A robot that may not pass 0.14 m/s is owed only what it can drive in 7 s. A robot is owed no metre while its last three plans all tell it to stand,
+or once its plans have stayed under 0.1 m/s for as long as a whole turn on the spot would take, or half as long as a turn may wait for its metre.
+
+A robot that parks, or is held, keeps the time that it had waited.
+
+A pinned robot books only its version's tiers. Others may use those too, unless the pinned need them all.
+
+### What corrects the predictions
+
+| what | how it moves |
+| --- | --- |
+| each tier's *fill*, the share of it that may be booked | From 60% up to 103% for one slot, and 3% more for each further slot, to 130%. It rises while booked slots idle, and falls while frames wait. |
+| the length of turns | Up to 30% shorter while the line runs late (less if most turns are a bare metre), and 50% longer while it is early. A robot that has lost its speed stops sooner. |
+| each robot's *debt* | A turn that ran over shortens the next ones, and a short one lengthens them. A large debt costs whole turns. It fades over five minutes. |
+| each tier's [batch size](../docs/batching.md) | Twice a second, it becomes the size that would drive the fleet furthest: small on an ample pool, large on a short one, and smaller again where turns are so short that robots mostly gather speed. |
+| latencies | Each tier's distribution is learnt from about its last thousand calls. A server whose speed or distance changes moves to another tier. One that cuts its slots makes its tier start afresh. |
+| each robot's delays | Camera, radio, disk and ticks are learnt from its frames and heartbeats. One too slow for any tier gets no slots, until one frame is quick enough. |
+| the length of plans | It is learnt for each robot and version. If plans end before the expiry, calls come sooner. |
+| the relay's own load | An [overloaded](../docs/relay-cost.md#overload) relay books fewer slots. |
+
+Between relays, [servers lend slots and robots move](../docs/architecture.md#nobody-is-in-charge).

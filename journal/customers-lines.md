@@ -36,3 +36,15 @@ Above 35 Mbit/s a frame takes no longer than the path's jitter. One false readin
 
 With `--fault thin-lines`, one shop of four has 48 kB frames on 2.5 Mbit/s. A frame takes 170 ms to cross, so the line carries one every 200 ms, and its plan then drives for about 160.
 A robot brakes four times as hard as it speeds up, so it gains nothing from one plan to the next, and creeps. That shop waits 10 to 22 s. Status says that its line cannot carry one robot.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+A [hub](../docs/hubs.md) reads each customer's uplink rate from the spacing of a frame's packets. A line under 35 Mbit/s, and under 55% of the radios' rate, becomes the one
+cell of all robots at that site. The hub books 80% of the line at first, and spaces the robots' frames. It follows a change of rate within about 2 s.
+A faster line shows only as a queue in the site's radio cells, which the hub then cuts back.
+
+While a customer's line or cell is full, its robots take turns, which aim at about a third of `max_wait_s`. So do the turns in any full cell, while under a twentieth of a relay's robots lack air.

@@ -65,3 +65,21 @@ By itself, with the known row still in each batch, on seed 1 for 20 s:
 ## Limits
 
 A trial of the model takes its slot ahead of a waiting call. A model whose own batcher has no queue delay is never sent calls ahead.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Far servers
+
+A relay sends each call ahead, so that the call arrives as the slot's last one ends. A far slot then works as much as a near one.
+Distance still shortens each lease by the round trip, so far robots need calls more often.
+
+For example, a GPU is 60 ms away and has just begun a call of 87 ms. Its offer says so, and reaches the relay 30 ms later. The relay
+sends the next batch 21 ms after that. The batch arrives with 6 ms to spare, and waits for the slot.
+
+| limit | why |
+| --- | --- |
+| One call waits for each slot, for 100 ms at most. | By then the robot has a newer frame. A frame that could no longer be answered in time is handed back sooner. |
+| Calls are sent ahead only if the standard deviation of their times is under 15 ms, or under half of the round trip. | A call that waits for one uneven slot misses others that fall free. Such a slot idles for a round trip after each call, so keep it near. |
+| Calls are sent ahead only if the round trip is over 3% of a call of one frame. | Frames that wait at the server grow older, and a server that dies takes them with it. |

@@ -36,3 +36,24 @@ with a longest of 740. One of six further cuts was alike. Both were [stalls of t
 ## The cost
 
 A robot that alone is cut off notices at its next frame, or within 450 ms. A dead robot keeps its turn for 750 ms, and not 350.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Frames and heartbeats
+
+A relay grants one frame at a time, and its answer to that frame brings the next grant. A robot that gets no answer sends no
+more often than its turn was booked for. While the cell and the relay have room, it may also replace two lost frames at once. Beyond that, an echo must first show that the last frame was lost.
+
+| robots that have the same relay and standby | each one's heartbeats a second, to both |
+| --- | --- |
+| under 32 | up to 22 while it drives, and 6 while it stands |
+| 90 or more, or in a full cell | 2 to 3 |
+
+In a slow cell, heartbeats are fewer still, so that they take about a fifth of its air. A robot whose radio sends at under 26 Mbit/s also probes a late relay less often, and so leaves a dead one later.
+In a full cell, a robot sends its goal image only once its relay asks for a frame.
+
+Frames and plans are signs of life, and a large fleet's robots watch their relay for each other. A robot that misses an answer
+tells its standby. A standby that hears so from several at once alarms the rest, which each then ask their relay. So all leave a
+dead relay in about 100 ms. A robot that alone is cut off notices at its next frame, or within 450 ms.

@@ -90,3 +90,19 @@ These details stood in the manual, which keeps only what a user acts on.
 ### A hub
 
 A shop's line spaces a frame's packets out. Where such packets would wake a relay over 2,000 times a second, the relay lets them gather for up to 0.5 ms.
+
+### The figures
+
+```sh
+build/bench/relay_load/relay_load --hub --line-mbit-s 20 --robots 1000 --servers 12 --pod 8 \
+  --batch 5 --median-ms 57 --threads 3 --warmup-s 16 --duration-s 4
+```
+
+| robots that all drive, at three frames of 24 kB a second | share of a core | time in the hub, median |
+| --- | --- | --- |
+| 400 | 38 to 43% | 0.7 to 1.0 ms |
+| 1,000 | 66 to 80% | 0.9 to 1.2 ms |
+| 1,000, whose frames come in bursts | 66 to 72% | 0.6 ms |
+
+These are from an AMD EPYC virtual machine whose other cores were all busy. There a hub with 1,000 robots has little time to spare. It fell behind and cut its turns in a quarter of the runs,
+and for about 5 s after a stall of 0.12 s. A zone that has hubs in reserve gives each at most 600 on average.

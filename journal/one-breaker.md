@@ -58,3 +58,41 @@ The rule is now that a batcher's bunches lie at least its quickest call apart, a
   the two robots then take each other's slots. It was dropped. A sparser stride was tried by giving them cameras of 10 frames a second. They then had 95% of the others' slot time,
   and still only 77% of the speed. With `max_wait_s = 25` they had 69%. One turn at a time gives each a quarter of the time, against the others' third, so about 75% is this fleet's ceiling, and nothing was built.
 - [Drawn fleets that recover slowly.](bugs/drawn-fleets-recover-slowly.md)
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+A relay keeps one **breaker** for each server, and one for each pair of robot and model version. Each failed call adds to a breaker's evidence,
+and each good one halves it. With enough evidence the breaker is **out**, and gets only retries, until one of those ends well.
+
+| the breaker of | is out after | the relay then |
+| --- | --- | --- |
+| a server | two wrong, missing or late answers in a row. It takes more if like servers often fail too, or this one is half of the pool | sends it only **probes**, which are copies of frames |
+| a robot and a version | four wrong or eight late answers in a row. A call that hangs counts as two to four | uses the robot's fallback, or with no pin, the other versions. With none left, the robot gets one **trial** call a second, and no turn |
+
+A *wrong* answer is an error, a rejection, or a plan that is malformed, [too far over the limits](../docs/plans.md#fitting-plans-to-a-robot), or too short to start. A rejection, a short plan, or a failure of a robot that
+keeps failing may be that robot's fault. It counts against the server only once another server has answered the same robot well.
+A server whose calls fail a fifth more often than the rest's is a **last resort**: it gets only the work that the others lack the room or the speed for.
+
+**A late call has one cause,** and status calls a server `slow` only for the last of these:
+
+| cause | how the relay knows | status |
+| --- | --- | --- |
+| the robot | Its camera, link and disk took over a quarter of the time, and left less than the server usually needs. | names the robot |
+| its frames | The robot's last two calls were late too, and the server has since been in time for another. A call that was late on its way also needs a frame four times as large as that other's. Such a call counts toward neither the server's breaker nor its pace. | names the robot |
+| the path | The request or answer was lost, or spent over a quarter of the budget on its way. | `calls_late` |
+| the model | Otherwise. | `servers_slow` |
+
+**One budget pays for all probes and trials:** half of the slots that no turn needs, and 3% of the pool's time. Whatever has waited longest goes first.
+A server is probed after a quarter of the time for which it has had no work, and at least every 30 s, or 4 s if its answers were wrong (0.7 s while half of a short pool is out).
+While no slot is spare, a robot whose plans have all been invalid waits a second between trials for each failure in a row, up to 10 s, and each of those trials costs the budget three calls.
+So does a robot whose frames are too large for the way to the servers, even if slots are spare.
+
+**A mend for one is tried for all.** When a breaker that was out gets a good answer, other robots return to that version, and after a server's bad spell, all unused servers
+are probed. While most servers' last calls were too slow, probes need no budget, and it is refilled when that spell ends. A new task or pin also closes a robot's breakers.
+
+**Each robot's name has one account,** which outlasts a restart. It is charged for all the robot's slot time, hung calls too. A robot whose calls keep hanging, far more than the others',
+sits out while it would hold over its share of the slots.

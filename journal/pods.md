@@ -289,3 +289,46 @@ Those stay while lone GPUs do. [We took out 24 of the older rules](paths/pod-lie
 | leaving useless tiers out of the load; allowing for batches that cannot fill | not run. Each has its own fleet, which its commit describes. |
 
 So none of them went.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Credit
+
+A pod lends **credit**: a fraction of its slots' time. [Plans, reserves and caps](../docs/sites.md#who-gets-the-slots) stay in slots. A pod divides its time in this order:
+
+1. each site's reserve;
+2. half of what each site wants of its plan;
+3. all that each site wants, by the same share of each plan;
+4. what is left, so that robots can start at once.
+
+For example, a pod of 8 GPUs serves Leeds and York, each planned at 4 slots. Leeds wants 2 and York 12. Leeds gets nearly its 2, and York the rest.
+A site's relays share its credit by their robots' weight, and [give turns](../docs/pacing.md) within it.
+
+A pod with time to spare lends up to a fifth more than it has, and a full one lends less. Each robot keeps to one pod. Its turn starts at the nearest pods unless those are plainly fuller, and it then drifts toward the least loaded that suits it.
+
+### The queue
+
+A frame is due when its plan must leave to join the robot's running one. An idle GPU takes the frames that are due first: as many as their relay
+planned on, or more if the first stays in time. While GPUs are scarce, a short batch waits briefly to fill. A late frame goes back after a wait that is longer in a small pod and shorter for a short plan. The robot then sends a newer one.
+
+While relays ask a pod for at most a fifth more than it has, the pod spreads any shortage over the robots. A frame that would wait too long goes back as it arrives, in time for the robot's very next frame, which then goes first.
+
+On a smooth ride, a pod whose next batch is already full hands a new frame back at once, and the relay passes the frame to a second pod. So pods side by side act as one queue.
+A frame goes to a farther pod only if its plan would still be in time. Each such frame counts as `refused` in the first pod's [metrics](../docs/monitoring.md), which is healthy.
+
+### When a GPU fails
+
+Each GPU has its own [proof of batches](../docs/batching.md#each-size-is-proved-first), pace and version. [The metrics](../docs/monitoring.md) show its state.
+
+| state | the GPU | the pod |
+| --- | --- | --- |
+| cold | is starting, reloading or dead | lends its share less. For the first 6 s it still lends that share, unless it was short already. So in a quick restart robots skip some frames, and take no turns |
+| hung | has run one call for over 500 ms | likewise, until that call ends |
+| slow | needs half as long again for one frame as the others for a batch | likewise, and gives it only copies of frames until it mends |
+| failing | has failed two calls in a row, or relays find its plans over the limits and not the other GPUs' | likewise. If every GPU fails, the relays get the errors |
+
+The frames of the failed calls are lost, and no others. A scenario can [strike single GPUs](../docs/scenarios.md#pods). A pod sets aside one GPU at a time for its plans, and tries it again after 1 to 16 s.
+
+In a rollout, a pod offers the version of most of its GPUs. A pinned robot's frames go only to GPUs of its version, and only while the pod offers that version. So give a canary a pod of its own.

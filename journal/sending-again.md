@@ -91,3 +91,23 @@ Yet they have 2.2 jolts. With `"furthest"` they drive 169, or 91%. The mend is f
 ## A wrong guess
 
 The first trace blamed the remaining stops on lost frames. Most were frames that the robot was not allowed to replace: a cell with under 30% of its air left grants one, and a roam used up all three of any other grant.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What is lost goes again
+
+A smooth ride has about 50 ms to spare, and the next plan is a whole stride away. So no node waits for that plan.
+
+| lost | what happens | unless |
+| --- | --- | --- |
+| a plan | The relay sends the plan again every 20 ms, until the robot's receipt comes or the plan could no longer drive. | the robot is held, or has a new task or relay |
+| an answer | The server does the same, until the relay's receipt comes. A path that loses over 0.2% of its packets gets each answer twice at once. | |
+| a request | The server's next offer shows the gap. The relay sends the frame again if it is under half a frame period old, and otherwise asks for the next. No server is blamed. | the site's line is full |
+| a frame | The robot asks its relay every 21 ms. Its next frame leaves once an echo shows that the radio works, and that the last frame never came. | |
+
+For example, a robot's radio fades for 60 ms just as its plan leaves the relay. The fourth copy arrives, and the robot brakes for 10 to 30 ms. Without copies it would stand for a quarter of a second.
+
+A copy gains a plan no time: the robot judges it by its frame's age, as it does the first. Receipts take about 0.7% of a cell's air for eight robots.
+A [busy relay](../docs/relay-cost.md#overload) neither sends receipts nor gets them, so its plans and answers go only once or twice.

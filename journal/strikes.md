@@ -80,3 +80,41 @@ While no server does well, the relay now rests all but one for a single call, 2 
 
 Servers can also settle where they are slow but in time, at a quarter to a third of the pace, and the relay does not find that. The same trial would find it, but would then also stop every fleet whose model has merely slowed.
 Nor does the relay look while it has a pod.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+A frame can crash a model, or hang it for a second or more. The relay finds that robot at the second GPU, and **bars** it.
+
+1. A call loses its model, or runs far longer than usual. Each robot of that call is now a suspect, and gets one call at a time.
+2. A suspect's next frame runs alone, on a GPU that has since answered another robot. A good answer clears the robot.
+3. If that GPU fails too, the robot gets no calls for 2 minutes. If the call only hung and then ended, the bar lasts ten times as long as the call.
+
+After the bar the robot gets one call, which can cost one more GPU. Each further bar lasts four times as long, up to about two hours.
+The robot carries its bar to any other relay. For example, `leash status` says:
+
+```text
+FAULT     1 of 4 robots is without plans, namely odd: the model fails on its frames (they crashed or hung two GPUs in a row, so the robot gets no calls for now; its task is "odd").
+```
+
+Give that robot another task, and send the task to whoever keeps the model. A new task or pin lifts the first bar at once.
+
+**A bar that is in doubt ends with one more call, once a GPU that the robot struck is back.** Status then says that the robot's `next call waits for their return`.
+
+| a bar is in doubt if | the robot waits |
+| --- | --- |
+| the model had answered that task, and then crashed twice. Models that are killed one after another can do that to a sound task | until the GPU is back, and for 2 minutes at most. If that call crashes too, the robot is barred |
+| the robot has another task or pin since its second bar | four times as long as the GPU was down. After a third bar it waits 16 times as long, and then 64 |
+
+| more than two GPUs can be struck if | because |
+| --- | --- |
+| the robot had several calls under way, as it has on a slow model | each of those strikes before the first is known to |
+| the model has answered that task before | two failures in a row may be chance, so the relay waits for a third. The third crash comes only once a GPU is back |
+| the robot changes relay while its bar is in doubt | the next relay does not know which GPUs to wait for |
+| no other robot gets answers | a fault of the whole pool looks the same |
+| over four GPUs, and one slot in twenty, have failed in that way under other calls within about a minute | any robot may then meet two failures in a row |
+| the task's frames hang the model only now and then | its account holds that robot to its share of the slots instead |
+| the frame ends `leash server` itself, or its machine | a relay cannot tell that from a cut line |
