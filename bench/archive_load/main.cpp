@@ -3,9 +3,10 @@
 //   log_day /tmp/log 3 500 13
 //   archive_load /tmp/log EMPTY_FOLDER DRIVING BEHIND SECONDS [CHECKS [ARCHIVE_CONFIG]]
 //
-// Those that drive write 100 MB a day, and call as real robots do. Those that are behind send the
-// log's sealed segments at 64 kB/s, with no end. After each, they have CHECKS older ones read back:
-// a robot with no backlog asks for six. The config is read only for its [bucket].
+// All write 100 MB a day, and call as retention/custodian.cpp does. Those that are behind have met
+// an empty archive: each sends all of its open segment, its newest sealed one, and then the log's
+// others in turns, at 64 kB/s. After each, they have CHECKS older ones read back: a robot with no
+// backlog asks for six. The config is read only for its [bucket].
 #include "retention/channel.h"
 
 #include <sched.h>
@@ -35,14 +36,15 @@ constexpr int kArchiveCores = 4;
 constexpr int kCallingThreads = 8;
 constexpr double kDrivingBytesPerS = 100e6 / 86'400;
 constexpr double kPacedBytesPerS = 64'000;
-constexpr const char* kAddress = "127.0.0.1:28310";
+constexpr Duration kTurn = 10s;
+constexpr const char* kAddress = "127.0.0.1:26310";
 
 struct Sample {
   Request offer;
   std::string bytes;
 };
 
-std::atomic<std::int64_t> calls, failures, sealed_bytes, not_in_bucket;
+std::atomic<std::int64_t> calls, failures, taken_bytes, not_in_bucket;
 int checks_per_segment = 0;
 
 class Caller {
@@ -50,17 +52,27 @@ class Caller {
   Caller(io::Loop& loop, io::NodeKey key, const std::vector<Sample>& log, bool is_behind,
          std::uint64_t seed)
       : loop_(loop), key_(std::move(key)), log_(log), is_behind_(is_behind), random_(seed) {
-    timer_.set(started_ + from_seconds(random_.uniform(0, is_behind ? 10 : 20)));
+    if (is_behind) written_ = random_.uniform(0, static_cast<double>(open().bytes.size()));
+    timer_.set(started_ + from_seconds(random_.uniform(0, 20)));
   }
 
-  // The furthest that the archive has been behind it.
+  // The furthest that the archive has been behind its newest records.
   [[nodiscard]] Duration worst_lag(Instant now) const { return std::max(worst_, now - known_); }
 
  private:
+  enum class Step : std::uint8_t { kQuestion, kNewest, kOffer, kPieces, kNewestAgain };
+
+  // The log's last may be short.
+  [[nodiscard]] const Sample& open() const { return log_.end()[-2]; }
+  [[nodiscard]] const Sample& sealed(std::size_t turn) const {
+    return turn == 0 ? log_.end()[-3] : log_[turn - 1];
+  }
+  [[nodiscard]] bool has_backlog() const { return is_behind_ && segment_ + 2 < log_.size(); }
+
   void call() {
     ++calls;
     began_ = loop_.clock().now();
-    has_asked_ = false;
+    step_ = Step::kQuestion;
     channel_.emplace(loop_, io::tcp::socket(loop_.context()), 15s);
     channel_->connect(io::parse_address(kAddress).value(), [this](const Result<>& connected) {
       if (!connected) return hang_up(false);
@@ -71,31 +83,57 @@ class Caller {
   void hang_up(bool well) {
     const Instant now = loop_.clock().now();
     channel_.reset();
-    if (well) worst_ = std::max(worst_, now - std::exchange(known_, began_));
-    if (!well) ++failures;
-    if (!well && is_behind_) sent_ = 0;
-    timer_.set(now + from_seconds(random_.uniform(10, 30)));
+    failures += !well;
+    Duration pause = from_seconds(random_.uniform(10, 30));
+    if (!std::exchange(failed_before_, !well) && !well) pause = pause / 2 - (now - began_);
+    timer_.set(well && has_backlog() && !is_crowded_ ? now : now + pause);
+  }
+
+  void begin_newest(Step step) {
+    step_ = step;
+    read_at_ = loop_.clock().now();
+  }
+
+  std::optional<Request> next_part() {
+    const auto due = std::min(
+        open().bytes.size(),
+        static_cast<std::size_t>(written_ + to_seconds(read_at_ - started_) * kDrivingBytesPerS));
+    if (open_sent_ >= due) {
+      worst_ = std::max(worst_, loop_.clock().now() - std::exchange(known_, read_at_));
+      return {};
+    }
+    Request request;
+    retention::Offer& offer = *request.mutable_offer();
+    offer.set_name(open().offer.offer().name());
+    offer.mutable_part()->set_offset(open_sent_);
+    offer.mutable_part()->set_bytes(
+        open().bytes.substr(open_sent_, std::min(kPieceBytes, due - open_sent_)));
+    return request;
   }
 
   std::optional<Request> next_request() {
-    if (checks_due_ > 0) return log_[checks_due_ % segment_].offer;
-    if (segment_ == log_.size()) return {};
-    const Sample& sample = log_[segment_];
-    Request request;
-    if (!std::exchange(has_asked_, true))
-      return is_behind_ ? sample.offer : retention::offer_of({sample.offer.offer().name()});
-    if (is_behind_) {
-      request.set_piece(sample.bytes.substr(sent_, kPieceBytes));
-      sent_ += request.piece().size();
-      return request;
+    if (step_ == Step::kQuestion) {
+      begin_newest(Step::kNewest);
+      return retention::offer_of({sealed(0).offer.offer().name()});
     }
-    const auto due = static_cast<std::size_t>(to_seconds(began_ - started_) * kDrivingBytesPerS);
-    if (sent_ >= due) return {};
-    retention::Offer& offer = *request.mutable_offer();
-    offer.set_name(sample.offer.offer().name());
-    offer.mutable_part()->set_offset(sent_);
-    offer.mutable_part()->set_bytes(sample.bytes.substr(sent_, std::min(kPieceBytes, due - sent_)));
-    sent_ += offer.part().bytes().size();
+    if (step_ == Step::kNewest) {
+      if (std::optional<Request> part = next_part(); part || !has_backlog()) return part;
+      step_ = Step::kOffer;
+    }
+    if (step_ == Step::kOffer) {
+      if (checks_due_ > 0) return sealed(checks_due_ % segment_).offer;
+      const bool has_room = loop_.clock().now() < began_ + kTurn && !is_crowded_;
+      if (segment_ == 0 || (has_backlog() && has_room)) {
+        step_ = Step::kPieces;
+        sent_ = 0;
+        return sealed(segment_).offer;
+      }
+      begin_newest(Step::kNewestAgain);
+    }
+    if (step_ == Step::kNewestAgain) return next_part();
+    Request request;
+    request.set_piece(sealed(segment_).bytes.substr(sent_, kPieceBytes));
+    sent_ += request.piece().size();
     return request;
   }
 
@@ -103,6 +141,7 @@ class Caller {
     const std::optional<Request> request = next_request();
     if (!request) return hang_up(true);
     const std::string message = request->SerializeAsString();
+    part_bytes_ = request->offer().part().bytes().size();
     const Instant next =
         loop_.clock().now() + from_seconds(static_cast<double>(message.size()) / kPacedBytesPerS);
     channel_->send(message, [this, next](const Result<>& sent) {
@@ -116,14 +155,17 @@ class Caller {
     if (!said || !reply.ParseFromString(*said) || reply.kind() == retention::Reply::REFUSED)
       return hang_up(false);
     not_in_bucket += reply.kind() == retention::Reply::NOT_IN_BUCKET;
-    if (checks_due_ > 0) {
+    is_crowded_ = reply.crowded();
+    if (reply.kind() == retention::Reply::APPENDED) {
+      open_sent_ += part_bytes_;
+      taken_bytes += static_cast<std::int64_t>(part_bytes_);
+    } else if (step_ == Step::kOffer) {
       --checks_due_;
     } else if (reply.kind() == retention::Reply::CONFIRMED ||
                reply.kind() == retention::Reply::NOT_IN_BUCKET) {
       checks_due_ = checks_per_segment;
-      sealed_bytes += std::ssize(log_[segment_++].bytes);
-      sent_ = 0;
-      has_asked_ = false;
+      taken_bytes += std::ssize(sealed(segment_++).bytes);
+      step_ = Step::kOffer;
     }
     timer_.set(next);
   }
@@ -135,12 +177,18 @@ class Caller {
   Random random_;
   const Instant started_ = loop_.clock().now();
   Instant began_;
+  Instant read_at_;  // When it looked how long its open segment was.
   Instant known_ = started_;
   Duration worst_{};
+  Step step_ = Step::kQuestion;
+  double written_ = 0;  // Of its open segment, at the start.
+  std::size_t open_sent_ = 0;
+  std::size_t part_bytes_ = 0;
   std::size_t segment_ = 0;
   std::size_t sent_ = 0;
   int checks_due_ = 0;
-  bool has_asked_ = false;
+  bool is_crowded_ = false;
+  bool failed_before_ = false;
   std::optional<retention::TlsChannel> channel_;
   io::Timer timer_{loop_, [this] { channel_ ? go_on() : call(); }};
 };
@@ -206,27 +254,30 @@ void run(const std::vector<Sample>& log, const char* folder, int driving, int be
   threads.reserve(loops.size());
   for (io::Loop& loop : loops) threads.emplace_back([&loop] { loop.run(); });
   // By then each robot that is behind has sent one segment.
-  constexpr int kRampS = 25;
+  constexpr int kRampS = 40;
   std::this_thread::sleep_for(kRampS * 1s);
-  const std::int64_t bytes_before = sealed_bytes;
+  const std::int64_t bytes_before = taken_bytes;
   const double busy_before = busy_s(archive);
   std::this_thread::sleep_for(seconds * 1s);
   const double cores = (busy_s(archive) - busy_before) / seconds;
-  const double mb_s = static_cast<double>(sealed_bytes - bytes_before) / 1e6 / seconds;
+  const double mb_s = static_cast<double>(taken_bytes - bytes_before) / 1e6 / seconds;
   for (io::Loop& loop : loops) loop.stop();
   threads.clear();
 
-  Duration worst{};
   const Instant now = io::system_clock().now();
-  for (int i = 0; i < driving; ++i) worst = std::max(worst, callers[i].worst_lag(now));
+  std::vector<double> lags;
+  lags.reserve(callers.size());
+  for (const Caller& caller : callers) lags.push_back(to_seconds(caller.worst_lag(now)));
+  std::ranges::sort(lags);
   rusage use{};
   kill(archive, SIGKILL);
   wait4(archive, nullptr, 0, &use);
   fmt::print(
-      "{} of {} calls failed; the worst driving robot was {:.0f} s behind; backlog {:.1f} MB/s; "
-      "{:.2f} cores; {} MB of memory; {} replies did not wait for the "
-      "bucket\n",
-      failures.load(), calls.load(), to_seconds(worst), mb_s, cores, use.ru_maxrss / 1000,
+      "{} of {} calls failed; the newest records were {:.0f} s behind at the median robot, "
+      "{:.0f} s at the worst, and over a minute at {}; took {:.1f} MB/s; {:.2f} cores; {} MB of "
+      "memory; {} replies did not wait for the bucket\n",
+      failures.load(), calls.load(), lags[lags.size() / 2], lags.back(),
+      lags.end() - std::ranges::upper_bound(lags, 60), mb_s, cores, use.ru_maxrss / 1000,
       not_in_bucket.load());
 }
 

@@ -1,5 +1,5 @@
 // Writes days of one robot's log, by the real pilot and writer in virtual time, to size and time
-// what reads it:  log_day FOLDER HOURS EXPIRE_AFTER_MS TICKS_BETWEEN_PLANS
+// what reads it:  log_day FOLDER HOURS EXPIRE_AFTER_MS TICKS_BETWEEN_PLANS [BOOT MODEL]
 #include <filesystem>
 #include <fstream>
 
@@ -8,14 +8,20 @@
 
 int main(int argc, char** argv) try {
   using namespace leash;
-  if (argc != 5)
-    throw std::invalid_argument("give FOLDER HOURS EXPIRE_AFTER_MS TICKS_BETWEEN_PLANS");
+  if (argc != 5 && argc != 7)
+    throw std::invalid_argument(
+        "give FOLDER HOURS EXPIRE_AFTER_MS TICKS_BETWEEN_PLANS [BOOT MODEL]");
   const std::filesystem::path folder = argv[1];
   std::filesystem::create_directories(folder);
 
   // In memory, since a day has up to two million syncs.
   io::MemoryDisk disk;
-  log::rig::Drive drive(disk, {.expire_after = std::chrono::milliseconds(std::stoi(argv[3]))});
+  log::rig::DriveOptions options{.expire_after = std::chrono::milliseconds(std::stoi(argv[3]))};
+  if (argc == 7) {
+    options.boot = std::stoull(argv[5]);
+    options.model_version = argv[6];
+  }
+  log::rig::Drive drive(disk, options);
   drive.witnessed = false;
   drive.plan_every = std::stoi(argv[4]);
   if (drive.plan_every == 0) drive.instruct("");
