@@ -180,3 +180,9 @@ median by over 5%, the quicker is scaled to the slower, and the answer says so.
 With [`[[radios]]`](../docs/radios-and-places.md#radios) in the scenario, each answer also says how many cells the wanted share needs, given
 enough servers. The radios keep their share of crowded cells. If no number of cells gives that share, the answer is for nearly the
 most. In the JSON, each expiry then has `radio`, with `cells`, `cells_needed` and `fresh_share`. A `radio_down` fault rules that answer out.
+
+### Accuracy
+
+On 49 fleets of 20 to 10,000 robots, the answer's metres were from 5% under to 3% over a simulation of the whole fleet. Real processes have checked none above 400.
+
+`bench/capacity/check FLEET.toml` compares each pool of an answer with real processes. In three such checks, those drove 1 to 8% less far.

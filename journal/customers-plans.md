@@ -70,3 +70,18 @@ A robot whose program is changed could attach to several hubs at once, and bring
 
 Two tests compared one run with one run, and failed at -2.1% and -2.5% after changes to pods and hubs. On seeds 1 to 20 those two fleets cost the others nothing: 0.0% and +0.6%, while one run's metres vary by 1.3%.
 So a single pair fails about one time in ten with no loss at all. It also passes real losses: 7f75f6b3 loses 3.3% to added robots over those seeds, and nothing on seed 1. The tests now hold the sum of seeds 1 to 4 to the same 2%.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+- **Within its plan,** a site shares the pool with all others. So size the pool for the sum of the plans. In a smaller pool, all sites slow down when more of their robots want to drive.
+- **Beyond its plan,** a site's robots all drive while the pool's turns take under about two thirds of it. In a fuller pool they take turns within the plan, and the other customers [lose under 2%](customers-plans.md).
+- **A robot that is added later shares the plan.** `leash keys issue` gives its key a lower weight, and says so. A second robot at a shop of one gets 0.5, and each then drives half of the time in a full pool.
+  Add `--weight 1` to give the shop a plan of two. A robot that replaces a revoked one takes its place.
+- **A robot that needs more calls** than the others' do, as with a very slow camera, uses up more of its site's plan.
+- **Weights over 1 rank robots within their site.** Each such key brings the plan one robot, and a task's priority adds nothing.
+
+A hub counts only the robots that it hears. Each key of weight 1 or less brings the plan the least weight among the site's keys. So to raise a plan, issue the lightest keys again with a higher `--weight`. Hubs need no change.

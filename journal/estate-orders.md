@@ -85,3 +85,13 @@ One restless site then cost eight hubs about twice the processor time that it do
 - Nothing has been timed over long paths, on slow disks, or with more than eight hubs. A restless site's cost to a voter grows with the number of hubs.
 - Each change rewrites the hub's whole file, which may not pass 64 MiB. That is some 700 sites with every limit reached.
 - The vendor cannot list or lift a customer's orders with its own key.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### A site's limits
+
+A site's orders in force may take 8 KiB, which is about 100, and holds a third more. Its history keeps 16 KiB, and a hub takes two changes a second from it, after a burst of 50. A hold counts toward that rate, but is never refused for it.
+A hub answers 500 requests a second from one site's operators, and fewer roll calls for a large site. Commands that ask more take longer, and other sites' commands do not.
+A new hold has a rate of its own, and always gets a link: past 32 commands of one site, an older command gives way and dials again. Up to 32 desks that watch a robot keep their links.

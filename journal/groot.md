@@ -35,3 +35,18 @@ The model's end is C++ for the first two protocols, and Python for GR00T.
 The worst gap was the largest call, and it was page faults: 9,500 a call. Its three buffers of 19 MB each were mapped and unmapped every time. A higher
 threshold for `mmap` changed nothing, since the server set its own. With no `mmap` and a pad of 64 MB, the faults are gone. The bench's peak memory, with
 the model's end in it, rose from 163 to 262 MB. Decoding the 32 JPEGs on one core, about 18 ms, is the floor. The rest is mostly copies, two of which a gathered write could save.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What an adapter costs
+
+For a 224x224 `uint8` input, an adapter adds these medians to a call, by `build/bench/adapters/adapter_bench` on an AMD EPYC. `leash.serve` adds about 1.5 ms more for one row, and 7 ms for eight.
+
+| the camera's JPEG | 1 row | 8 rows |
+| --- | --- | --- |
+| 224x224, 22 kB | 0.7 ms | 3 ms |
+| 1920x1080, 363 kB | 5.5 ms | 15 ms |
+
+So have the camera deliver the model's size, and prefer `uint8` to floats. An adapter costs a fleet 1 to 3% of its metres, or up to 10% with batches.

@@ -101,3 +101,11 @@ These details stood in the manual, which keeps only what a user acts on.
 | before a model joins, unless its load has passed already | asks for two made-up frames in a mixed order, of which one says "stop and wait" | 8 to 10 calls; about 60 if the model samples and has [no seed](../docs/serving.md#a-policy-that-samples) |
 | at the first three changes of task, about once in 400 single calls, and first of all when a robot's plan jumps to another robot's | asks for that frame again before the answer leaves | 0.25% to 0.5% of the calls |
 | when those two answers differ by more than the model's own randomness | fails the call, leaves the pool, and repeats the first test on real frames | as the first test |
+
+### What can pass
+
+- A lag that strikes only some calls, as a race may. Only those calls that are repeated are caught.
+- A lag that begins in service and gives no robot a plan like another's, or begins while false alarms have used up the repeats. There are 32 in reserve, of which half are kept for plans that jump together. A model whose repeats differ has none. Such a lag lasts until the next repeat, up to 400 calls later.
+- A lag of over 8 calls, or over the model's `width` if that is more.
+- An effect that is smaller than the model's randomness, or that touches only `done` and named values. Give a model that samples a seed.
+- A lag behind a response cache, which repeats the wrong answer. Turn the cache off, since real frames never repeat.

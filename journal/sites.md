@@ -135,3 +135,19 @@ that has answered nothing for a minute is restarted. So are all four if their se
 
 Neither file has been run by a container engine
 or a cluster: the tests run the manifest's config, probes and renewal of its secret as plain processes.
+
+### Findings and the elastic pool
+
+| finding | meaning |
+| --- | --- |
+| `no_relay` | None of the site's relays answers. From outside, a cut or choked line and dead relays look alike. |
+| `pools_silent` | The relays answer, but every shared server has fallen silent, or robots take turns and none was ever heard. |
+| `line_cut` | Other sites hear shared servers, and this site hears none, none of one pool, or only those at the site. If the line works, the servers' logs say whether their key is refused. Give a site that should borrow nothing `--max-slots 0`. |
+| `no_share` | Robots stand, and the site hears shared servers that lend it nothing: its cap is 0, other sites' reserves fill the pool, or the pool has fewer slots than there are sites. |
+| `wrong_site` | An address that was given as `SITE=` leads to another site's relay. |
+| `line_thin` | Packets to three quarters of the site's shared servers queue for over 15 ms, or over 3% are lost. Or the line is too thin for the site's frames. |
+| `capacity_lost` | Replicas of a pool fell silent without draining, and others have not made up their slots. It is a fault from a quarter of all slots, or [of all servers](../docs/operating.md#the-verdict). |
+
+A site borrows near slots first, and only model versions that its robots can use. A slot that can drive none of them still counts toward the cap.
+
+A rollout replaces the next pod only once [every model](../docs/monitoring.md#health-and-metrics) of the last is warm, and a model that has answered nothing for a minute is restarted.

@@ -71,3 +71,26 @@ Each was taken out in turn, and tests/sites/zones_test.cpp run.
 With `--times 5 --pod 8` and no fault, on seed 1, this change alone gave 8.93 m, 0.926 fresh and 0.36 jolts, against 8.82, 0.917 and 0.40. In both, 14 of 15 hubs steered, and robots changed hub about 1,900 times in 40 s.
 The likely cause is that [simulated hubs are dearer than real ones](hub-cost.md#the-simulators-model), and split their cells. That [proved true](estate-scale.md#why-robots-changed-hub). With the cut, and the changes to lines and pods, the fleet kept 67%
 and waited up to 12.8 s. Its pace dipped to 84% as sites went home. The whole estate was not run.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The rules
+
+A customer's robot times each zone as it starts, and again every 10 to 20 minutes. It then keeps three links: its hub, a standby in the same zone, and a hub in the next nearest zone.
+A site's robots all choose the same hubs, by a hash of the site's name. That hash also chooses among zones that are within 7 ms of the nearest.
+Where all servers are [pods](../docs/pods.md), every hub steers its share of the sites. With lone GPUs, a zone [steers with few hubs](../docs/deploy.md#relays-that-steer-and-reserves), as a site does.
+
+| when | a site's robots |
+| --- | --- |
+| their hub dies, drains or is overloaded | move to its standby, in the same zone |
+| their zone is cut off, has no servers, or is [clearly worse](../docs/networks.md#the-two-races) | move to the next zone, as quickly as to a standby |
+| the zone returns | go home. Sites take turns over 10 s |
+| they started while their nearest zone was down | find it within about 10 s of its return, and go home likewise |
+| they number over 300 | spread over their zone's hubs, one by one |
+
+Give each zone the `--planned-slots` of the whole pool, or its hubs cannot borrow for their guests. For example, with 180 GPUs in each of three zones, plan 540 for each.
+The zones that remain then share their GPUs among all robots, so the fleet's pace falls with the GPUs that were lost. [Orders](../docs/hubs.md#give-orders) bind throughout.
+
+A site that is about 7 ms nearer to one zone than to another may be split between the two. Neither hub then sees all of its line's traffic.
