@@ -46,3 +46,22 @@ The first version reckoned lower speeds from the stops at top speed, and trusted
 
 The keeper's firmware under QEMU, a ROS node with ideal wheels that reads stamps or does not, and the simulated body of `examples/pillars`. No physical base was. Nor was the real
 `diff_drive_controller`: Debian 12 has no `rclcpp`, and conda-forge no `ros2_control`.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What ends a trial
+
+Give odometry at 50 Hz or more, stamped with its time of measurement. A filter makes the timeout look longer and the brake weaker, so turn filters off for step 2.
+Odometry's delay on its way counts against the base too, and the test refuses a delay that blurs the timeout by over 20 ms. Noise of 2% of the speed often makes a steady timeout look as if it varies.
+
+No flag skips the question, and the test refuses to run without a terminal. The wheels start once the key has repeated for half a second, and the first trial is at a quarter of the top speed. Trials go in both directions.
+
+| if | the test |
+| --- | --- |
+| the space bar has not repeated for 250 ms, or keys come in a burst, as when ssh stalls | brakes, and repeats the trial once the key is held again |
+| any other key is pressed, SIGINT or SIGTERM comes, or the terminal closes | brakes and ends |
+| a stop, hold or speed limit comes on a ROS topic, the keeper is lost, or odometry ceases for 250 ms | brakes and ends |
+| the wheels run too fast or the wrong way, or have hardly slowed 300 ms into the silence | brakes and ends |
+| the test is killed by another signal, or its computer freezes | can do nothing. Only the base's own watchdog, or you, can stop the wheels |

@@ -81,6 +81,29 @@ a tick or two. A full brake is sent as a target of zero. So a stop needs no furt
 
 ### The frames
 
+A frame is a zero byte, then its fields and their CRC-32C in [COBS](https://en.wikipedia.org/wiki/Consistent_Overhead_Byte_Stuffing), then a zero byte.
+Numbers are little-endian. Times are microseconds since the keeper's start, and speeds are signed µm/s and µrad/s.
+The first field's high four bits are the version, 1. A hello is `00 06 11 3D 17 48 B0 00`.
+
+| first byte | from | the other fields, with their bytes |
+| --- | --- | --- |
+| `11` hello | the board, while it lacks the limits or hears no report | none. A keeper answers a hello of any version. |
+| `12` command | the board, twice each tick, and once for a renewal | boot id 4, board id 4, number 4, linear 4, angular 4, `accept_by` 6, `valid_until` less `accept_by` 2 |
+| `13` limits | the keeper, for a hello | boot id 4; top, rising and falling of each axis, 4 each; `clock_ppm` 2 |
+| `15` run-out | the board, on the first two ticks after a lease | as a command, but its speeds are not used: those of the command before it last until their own `valid_until` |
+| `16` ease | the board, in an [eased stop](../docs/promises.md#the-eased-stop), or to start a plan that goes on braking | as a command, but no axis speeds up for it |
+| `14` report | the keeper, after a command, 6 ms later, and otherwise every 20 ms | boot id 4, clock 6; of the last command heard: board id 4, number 4, verdict 1, age 2; the milliseconds that the speeds needed to rise to the last command taken 1; whether it drives 1; measured linear 4 and angular 4; for each verdict from 0 to 7, a count of discards 1 |
+
+| verdict | the frame was |
+| --- | --- |
+| 0, 1 | damaged; of another version or an unknown kind |
+| 2, 3 | for another boot; from another board, while the last board's command is valid |
+| 4, 5 | numbered below the last; heard after its `accept_by` |
+| 6, 7 | valid for over 45 ms; over a top speed |
+| 8 | taken |
+
+A copy of the last command is ignored, and not counted.
+
 **The clocks need not agree.** A report was stamped before it arrived. So the board writes a deadline as that stamp, plus the
 time from the report's arrival to the deadline, less what both clocks could drift meanwhile. Any delay makes the deadline earlier.
 
@@ -93,3 +116,16 @@ No real controller has run the keeper. **Of CAN, only the framing was tested,** 
 - The same command runs 23,000 stops from up to 1 m/s in virtual time, with clocks up to 1% off. No command is taken late, no step is
   too hard, and the wheels rest within 254 ms of the lease's end.
 - `base = "keeper"` runs the same file in [a scenario](../docs/scenarios.md), and `tools/checks/fuzz` feeds both ends bad frames.
+
+### When a keeper halts its robot
+
+| the console says that the keeper | the robot | mend |
+| --- | --- | --- |
+| has other limits than the config | does not start, or halts | Make the four rates equal. The config's top speeds may be lower than the firmware's. |
+| speaks another version | the same | Build the firmware with this release's file. |
+| does not answer | halts after 250 ms | Check power, cable and baud rate. |
+| does not confirm its commands | halts after 5 in a row, until 25 in a row are confirmed | Read the round trip in the same line. |
+| answers so late that a stall can stop the robot | drives on, but [P4](../docs/promises.md#p4-bounded) then bears only 20 ms less the round trip | Use a faster line. |
+| has a clock that is further off | halts until the clock has been right for 10 s | Check the timer, `clock_ppm` and the boot id. A time service that slews the computer's clock is not the cause. |
+| is taking commands from another program | halts | Stop that program. |
+| discarded 2 as late, was reset, and so on | drives on | This line sums up the last 10 s at most. |

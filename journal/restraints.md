@@ -67,4 +67,22 @@ These details stood in the manual, which keeps only what a user acts on.
 
 | file | holds | if it cannot be read |
 | --- | --- | --- |
+| `speed_limit=0.3` | the robot's own limit | the limit is zero |
+| `held`, `base_overran`, `base_stops_slowly` | the robot's own hold, and its base's faults | |
+| `stopped.TOPIC` | a stop by hand | |
+| `restraints.json`, and its draft `restraints.json.new` | other owners' restraints | the robot starts out stopped |
+| `model_pin` | the last [`set_model`](../docs/tasks.md#rolling-out-a-model), a few syncs after the call | no model drives until the next pin |
+| `vda5050_messages.json` | [a fleet manager's last messages](../docs/vda5050.md#restarts-and-old-messages) | each topic's first message must be dated within 5 s of the robot's clock |
+| `ros_publishers.json` | [who gave each ROS order](../docs/ros.md#which-order-counts) | the robot starts out stopped |
+
+A second copy is beside that folder, in `FOLDER.restraints`, and the robot inherits whatever either copy holds. So moving, emptying or restoring
+the log lifts nothing. Of the last four files, the later copy counts. If they differ, and neither follows from the other, they count as a file that cannot be read. A copy remembers its last 32 boots for that. Beyond those, `FOLDER.restraints` is trusted, so never restore it alone.
+The robot makes `FOLDER.restraints` as it starts. If the robot warns that it cannot, make that folder
+yourself, and give it to the robot's user.
+
+- **Quick changes are saved on the strict side.** A limit that changes again within half a second is saved up to a fifth too low, and its rises up to 5 s
+  late. After eight quick lifts of a hold, further lifts are saved up to 5 s late.
+
+| file | holds | if it cannot be read |
+| --- | --- | --- |
 | `frozen_position` | how far it may be from [a frozen position](../docs/orders.md#areas-and-positions), while it has an area's order: a few syncs after it comes to rest, or from 1.5 m on as it drives, and then up to a quarter too far | it is inside every area until its position has moved 0.5 m |

@@ -114,3 +114,42 @@ These details stood in the manual, which keeps only what a user acts on.
 - **After a restart,** the last latched instruction and pin are obeyed once more. So is a repeated instruction, unless it was done.
 - **After a start, a restart of DDS or a pause of over a second,** the robot stands for 10 s while every node is found. Of the orders that come
   meanwhile, the strictest stands, and a park wins.
+
+### From another computer
+
+| to | send |
+| --- | --- |
+| end a park, or replace or interrupt another publisher's task or a fleet manager's order | A [task](../docs/ros.md#tasks) with the `tasks_id` of `leash/state` as its `replaces`. Or queue it `after` the park's own task. |
+| give an instruction | The same message, but it replaces only its own publisher's instruction or park, or a task that has ended. |
+
+**After a crash or a power cut, a publisher may be unable to raise or lift its speed limit for some seconds.** Keep publishing, or send the limit's `release`.
+This happens only if restraints had changed quickly over eight times in the last 5 s. The bridge is then unsure which messages it has heard, so the
+next 64 can only lower the limit. That takes 6 s at 10 Hz, and up to about 20 s for a publisher that sends over 64 in 5 s.
+
+### Stops and releases
+
+- **Repeat its word** at 2 Hz or more. Use 10 Hz. It is missed three gaps after its last word was sent, but between 0.5 and 0.9 s. A liveliness lease does not count.
+
+Any other publisher's true is a *stop by hand*, and so is a publisher that exits unheard, or a node that turns to true after it was missed. The stop outlasts a restart, and ends when you release
+`stop`, or when that publisher says false on the robot.
+
+A release with no id must be fresh. A publisher gives each one only once, so a command that is left running undoes no later stop. A node with a
+release button therefore sends an empty message before each release. The bridge refuses such a release in the 10 s after a start or a pause, and if it
+was sent before the restraint began, or before the stop's command exited.
+
+### Old and repeated tasks
+
+| key | meaning |
+| --- | --- |
+| `id` | Required and unique. Alone, or in a repeated message, it asks for the task's state. A repeat may add `finish` or `cancel`, and is refused if it differs otherwise. |
+
+**A task that may be old is refused.** Say that a dispatcher sends task 19, a person then parks the robot, and the task arrives after the park. The task may have been
+[given](../docs/ros.md#which-order-counts) first, so it changes nothing. The same holds after another publisher's instruction or task. Give the task again with a new id, or with
+`replaces`. Sending the same message again does not help, and starts no task that was replaced: each publisher's last 32 tasks with no `after` keep the time at
+which they first came, also through a restart. Once a task of a route is done or cancelled, no repeat starts that route again. A park that may be so old is obeyed, but no task can be queued after it.
+
+**Any other refused message parks the robot,** if it may have been meant to replace all tasks. Such a message is too large or not JSON, has a misspelt key, has a
+null or an empty instruction, or gives a known id another instruction.
+
+A [fleet manager's](../docs/vda5050.md) tasks are in the list too, with ids like `ORDER/NODE`, and their ends and answers are published.
+A message can finish or cancel such a task, or change its priority. A new order makes `last` null.

@@ -105,3 +105,11 @@ Odometry that bends where the commands did not is rough, and its stops get the b
 Odometry that is averaged for too long looks like a load. `diff_drive_controller` averages 10 updates, which suits the default `lag_ms` from an
 `update_rate` of 100 Hz, or 50 if the motors lag by 50 ms or less. Below that, lower `velocity_rolling_window_size` until it spans 100 ms.
 Raising `lag_ms` works too, but lets slower stops pass.
+
+### Turns and gaps
+
+In turns the bounds are 0.225 and 0.04 rad. A [joystick](../docs/ros.md#a-joystick-or-collision-monitor) also trips them.
+The defaults allow motors with a 100 ms time constant behind a 100 ms moving average. They find a 1 m/s² limiter
+only in a stop from about 0.5 m/s, so keep `lag_ms` short, and still run the [bench test](../docs/bases.md#the-bench-test).
+
+A gap of over 230 ms in odometry hides a stop. After three hidden stops with no timed one between, the robot halts as `base_unwatched` until odometry has had no such gap for 2 s.

@@ -82,5 +82,15 @@ These details stood in the manual, which keeps only what a user acts on.
 
 ### descriptor_base
 
+| `fd` | a command has left when | a controller that only knows a timeout |
+| --- | --- | --- |
+| a serial port, pipe or Unix socket | the queue is seen empty, less the usual wait for that | may use it. Use no flow control and no Python reader, since one command can wait in the queue |
+| a pty, UDP, TCP or another device | it is written, and TCP has sent it. Leash sets `TCP_NODELAY` | is refused, since stale commands could pile up unseen |
+
+- A command that has not left by its `accept_by`, or by the next tick, is logged as missed, and ends the plan.
+- Only a pipe or Unix socket shows that a controller is there. On any other port, the robot brakes as `base_unwatched` while odometry is overdue:
+  by three of its usual gaps, from 0.1 to 0.2 s. A shorter outage goes unseen, so have the controller limit its own acceleration, or use a keeper.
+- The program must call `add_odometry`. Rest is a reading under 250 ms old, within `rest_speed` (0.01 m/s) and `rest_turn_rate` (0.02 rad/s).
+
 - If a controller that only knows a timeout leaves a command in the queue until the wheels should have stopped, Leash queues a zero behind it.
   If such a controller usually leaves commands there for over 12 ms, plans must start that much sooner.

@@ -48,6 +48,16 @@ These details stood in the manual, which keeps only what a user acts on.
 
 | event | what happens |
 | --- | --- |
+| The robot exits, or dies. | `connection` says `OFFLINE` once the `Robot` is closed or destroyed, or its program calls `exit()`, and otherwise `CONNECTIONBROKEN`. |
+| The broker hands over a retained message. | It is refused, since its age is unknown. Only `startPause` is obeyed. A message that is retained while the robot is connected must be dated within 5 s of the robot's clock. |
+| An old message comes again, as from a bridged broker. | Only `startPause` acts. Through restarts, a robot remembers each topic's last 32 messages, and then refuses one whose `timestamp` is before most of theirs, unless that is within 5 s of its own clock. So give a message that is sent again a new `headerId`. |
+| An id is used again. | Only `startPause` acts, and a `cancelOrder` with a new `timestamp`. Until it restarts, a robot remembers 2,000 ids of orders and 2,000 of instant actions. |
+
+Each refusal is on the robot's console, and in the state's `errors` until an order is accepted and a state has carried the refusal.
+The state keeps the last 32 refusals of orders, and the last 32 of instant actions.
+
+| event | what happens |
+| --- | --- |
 | Another broker sends an old connection's will. | The robot says `ONLINE` again, if the access lists let it read its own `connection`. |
 
 | event | what happens |
@@ -58,3 +68,16 @@ These details stood in the manual, which keeps only what a user acts on.
 
 No point of the robot passes `maxSpeed`. Leash takes the farthest point to be `length_m` ahead of the axle and half of `width_m` aside,
 and slows each plan along its path. A robot of 0.8 by 0.5 m turns on the spot at 0.24 rad/s on an edge of 0.2 m/s.
+
+### Updates, and tasks of the robot's own
+
+| subject | rule |
+| --- | --- |
+| an update | The robot must be within `max_detour_m` of the end of its base. The joining node may gain actions, but none that it has already under another id. A robot that has left the node drives back before it acts. |
+| a node's actions | Each is a task named `ORDER/ACTION`, and begins only once the order's message is saved. They run one after another, whatever their `blockingType`, and end by `finish_task`, or by the model's `done` once the log has that. The model may move the robot meanwhile, up to `max_detour_m` from the node's range. |
+
+The robot's own software stays in charge. After `insert_task`, the order goes on if that task left the robot within `max_detour_m` of its way,
+and an action goes on only at its node. That also holds for a robot that was moved during a pause or halt. `cancelOrder` does not end such a task. A task from `queue_task` can also run between an order's steps, so
+queue none during an order. After `set_task` or a park, even at the end of the base, the order is stuck. So it is if `cancel_task` removes the order's task.
+A new order ends a park, so use a hold to keep the robot from all orders.
+A robot with tasks of its own and no order is in the mode `MANUAL`, and takes no order.

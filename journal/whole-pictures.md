@@ -106,3 +106,9 @@ A decoder invents the missing part of a JPEG, so Leash counts the coded blocks f
 - The history starts anew after a pause of twice their spacing, two camera periods or 250 ms, whichever is longest.
 - The lease is tied to the newest picture.
 
+### Frozen and torn pictures
+
+| dropped as | a JPEG that | a raw picture, of which 64 rows are compared, that |
+| --- | --- | --- |
+| frozen | repeats any of the last 1,024, or half of one, as under a new header or a drawn clock | repeats half the detail of any of the last 1,024 |
+| torn | repeats a detailed rectangle, an eighth of the picture, of any of the last 1,024; or 127 detailed bytes of the last eight | repeats one detailed row of the last 32, in either plane; or two rows, or a quarter of the width, of the last 1,024 |
