@@ -63,3 +63,16 @@ With the six read-backs that a robot asks for after each segment, 26 MB/s of sea
 
 - **Newest first for the whole backlog** leaves no gap in the archive. But `verify` takes missing oldest segments as deleted on purpose, so it would pass a half-done refill, and the robot could free no disk until the end.
 - **Keeping connections** would save the handshakes, for 20,000 open sockets and a TLS state each.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Load
+
+These are three runs of `bench/archive_load`, with the archive on four cores of a virtual EPYC machine with ext4. Its robots speak the protocol, and leave out the checks of old copies.
+
+| load | result | the archive's cores | memory |
+| --- | --- | --- | --- |
+| 20,000 robots that write 100 MB a day, and 26 MB/s of sealed segments | none was over 38 s behind, and no call failed | 2.2 to 2.4 | 120 MB |
+| 3,500 robots with a backlog | 105 to 126 MB/s. Up to a quarter of the calls timed out | all four | 350 MB |

@@ -60,3 +60,24 @@ turn. `bench/power_cut` does the same to real ext4 images, 200 times on each sid
 The last survived on real ext4, most likely because closing the file starts its writeback and the
 folder's sync then waits for it. A real file system is kinder than its contract, so the simulated disk
 is the test that CI runs.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### How copies are kept safe
+
+Every 10 to 30 s, a robot sends what it has written since. So the archive has the newest records within a minute, while the robot can reach it. A backlog goes
+oldest first, in turns of 10 s between those, and `verify` reports the gap until it is filled. Clips follow the records, and never hold those up for over 20 s. If a copy fails, both ends say why, and the robot tries again.
+Status warns of a robot whose archive has lacked records for three minutes, and notes clips that were deleted before the archive had them.
+
+- **Losses.** At each call, a robot asks for its newest sealed segment. At its start, with each new segment and at its exit, the robot compares the sizes
+  of all its segments and clips with the archive's. Except at the exit, the archive also reads back five segments and one clip. If the archive has lost
+  or damaged a file, the robot warns, and sends that file again. After the loss of a segment, the archive reads back every file.
+- **Damage.** The archive keeps a damaged segment, with a warning. It also keeps a second, different segment or clip of one name. Readers take each record
+  or frame from a file that has it intact.
+
+The copy is background traffic (CS1), and keeps to `archive_kb_s` (64). Its packets fit [a tunnel](../docs/networks.md) of 1,280 bytes. A driving robot calls three times a minute, and a parked one once.
+While frames are short of air or line, a robot with a task sends no backlog, unless its disk has room for under three days.
+
+The archive serves 8,000 robots at once, or a third as many as its hard limit on open files. Once half of those places are taken, robots send only their newest records.

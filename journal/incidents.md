@@ -38,3 +38,31 @@ Writing every frame to the card all day would be 31 GB of 24 kB frames. So frame
 
 The robot keeps the observation as it sent it, and not a list of known fields, so an input that is added later is replayed too. The seed comes from the boot and frame. The relay's reading of an answer depends on the
 robot's profile, which is kept with the frame, and for waypoints on the frame's age and the robot's speed, which the plan now carries into the log. With a policy whose steps hash every input, both kinds of output replay with no difference at all.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Budgets and incomplete clips
+
+A robot saves up to a fifth of a day's budget, and keeps that count through a restart. Halts may spend only half of the savings, so routine stops leave room
+for marks. With the defaults, halts get four clips in a row, and then one in 47 minutes. A mark after a halt's or takeover's clip always gets its own.
+
+| cause | effect |
+| --- | --- |
+| The card is slower than the camera. | The clip's first seconds have gaps. During one write, only 24 MB of new frames can wait: nine raw 720p pictures. |
+| The disk has under 32 MB free. | Clips are deleted to make room for the log. |
+| The robot lost power, or was killed. | Frames that were not yet written are lost. |
+| The robot exited. | It writes the frames, and gives the archive 2 s. It sends the rest at its next start. |
+| The robot's [radio is short](../docs/cameras.md#size-and-quality). | Clips go to the archive twenty times slower. If they still cost robots turns, lower `archive_kb_s`. |
+| The robot has sent half of its `max_gb_per_robot_day`. | The archive takes only its records. |
+
+### The JSON MCAP
+
+| topic | schema | holds |
+| --- | --- | --- |
+| `/leash/command` | `leash.Command` | `tick`, `v`, `w`, `source` and `frame` of each confirmed tick |
+| `/leash/unconfirmed` | `leash.Command` | the other ticks' candidates |
+| `/leash/plan` | `leash.Plan` | each plan that started: origin, age, steps, named values, and how many times it was `slowed` |
+| `/leash/events` | `foxglove.Log` | each record in words, and damage |
+| `/leash/image`, `/leash/view/NAME`, `/leash/goal` | `foxglove.CompressedImage` | what the ring still has |

@@ -46,3 +46,23 @@ for pruning, `verify` says "not known". What formats before 2 lack is made up fo
 ## Cost
 
 No metres. An export across a restart exits with 3. A copy of a running robot that `scp -r` took in an unlucky order now fails `verify` and `audit`.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### Where the bytes do not tell
+
+Among folders that are read as one log, a gap is a loss only if one of the folders shows that gap. The time between an old copy and a pruned folder is not known.
+
+The list of last candidates is complete only if the robot wrote nothing more, which a copy cannot show. A reader gives no list before a gap, or at
+the end of what a robot has sent to an archive. The next boot rules out candidates after its own start only if both have the same `kernel_boot`.
+
+A robot whose disk is out keeps 256 records waiting. Past that, one `Missed` with `more_unlisted` stands for all its freezes at rest. Of each kind
+of record that changes no command, the robot then keeps the first and the last, which has `unlisted_since`. `Track` records are thinned out in that way from 128 on.
+
+`verify` says "not known" where two histories leave the same bytes:
+
+- The first boot's earlier segments are absent, a boot with lower numbers is there, and no manifest lists the first. Either an old disk was pruned, or
+  a clock was ahead and a boot is lost.
+- A manifest's line with no time names absent segments that may have been a swapped board's oldest.

@@ -99,3 +99,26 @@ in 7 s.
 
 As root, `build/bench/power_cut/power_cut` cuts the power of real ext4 images under a robot and its
 archive, 200 times each, and checks every command against what is left.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### What a card is sent
+
+| model | settings | plans a second | records | sent to the card | flushes a second |
+| --- | --- | --- | --- | --- | --- |
+| 350 ms | `images_gb_a_day = 2`, the default | 15 | 340 MB | **7.5 GB** | 16 |
+| 350 ms | every image | 15 | 340 MB | 39 GB | 17 |
+| 350 ms | `images_mb = 0` | 15 | 320 MB | 6.4 GB | 16 |
+| 72 ms | every image | 2.9 | 84 MB | 8.6 GB | 4 |
+| 350 ms | `expire_after_ms = 1500`, every image | 5 | 190 MB | 14 GB | 6 |
+| 350 ms | that expiry, `images_mb = 0` | 5 | 220 MB | 2.6 GB | 6 |
+| none: parked | defaults | 0 | 1 MB | 0.04 GB | 0.1 |
+
+- [Clips](../docs/incidents.md#clips) take 0.5 GB of that budget. With 24 kB frames, the rest keeps an image for about every 3 s of constant driving.
+- A standing robot saves up to an hour's budget, and then keeps every image until that is spent.
+- Unless the config states a budget, each boot's first 64 MB of images (or `images_mb`, if more) are not counted. So a short trial keeps them all.
+
+The ring is synced every 2 s. When the disk has under a quarter of `images_mb` free, the ring gives up its oldest images, and then takes no more. With
+under 400 kB free, it gives up all.
