@@ -56,5 +56,15 @@ These details stood in the manual, which keeps only what a user acts on.
 
 ### Limits on what a peer can cost
 
+| what | limit |
+| --- | --- |
+| partly received messages on a link | the newest 3 |
+| names that a relay remembers for `retire` | 100,000 |
+| a node's links to a relay | 1 in use, and the newest 4 others for 5 s |
+| handshakes, from all hosts | 500 a second, 8,000 at once, not counting a node's first few that prove its key. The last quarter of both is kept for hosts that ask little and prove keys |
+| a relay's unfinished handshakes | the newest 1,024, for 3 s |
+| frames and hellos waiting for a busy node | 100 ms, or 32 MiB |
+| bytes waiting to be sent | 512 KiB |
+
 The tests are in `tests/io`, `tests/keys`, `tests/real/keys` and `tests/fuzz`. For a longer search, run
 `tools/checks/fuzz -seed=7 -runs=-1 -max_total_time=600`.

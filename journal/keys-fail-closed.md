@@ -99,3 +99,28 @@ These details stood in the manual, which keeps only what a user acts on.
 
 A node moves its links to a new key one by one, beginning within 6 s. Once any relay takes the new key, every link
 under the old key ends, within 30 s of the install. While no relay takes the new key, the node keeps its old links.
+
+### Keys, generations and notes
+
+Each key has a *generation*, which is 1 at first. Replacing or revoking a key raises that to the date, in seconds since 1970, so keep the
+master's clock right. Once a relay has taken a node's key, that node refuses any key of a lower generation, also after a restart.
+
+| `retire` refuses while | do this |
+| --- | --- |
+| a relay is silent | Start that relay. |
+| a node in the keyring has no new key | Issue it one, or revoke it. |
+| a node last came to a relay with an old key | Install its new key. For a pool, that is the replica that came last, and each one that is linked now. |
+| such a node is "not in this keyring" | The node is newer than a restored master, or a thief made its name up. Give it a key if it is yours. Otherwise add `--force`. |
+| no relay has heard a node, such as a spare robot, since that relay started | Switch the node on, revoke it, or add `--force`. |
+
+| file | kept by | holds |
+| --- | --- | --- |
+| `KEYRING.revoked` | relays, the archive, `leash keys` | the revocations and the secrets' ids |
+| `KEY.withdrawn` | servers | the latest list of withdrawn keys. A shared server has a `KEY.withdrawn.SITE` for each site |
+| `KEY.taken` | robots and servers | the newest generation that a relay has taken |
+| `KEY.spare`, `ESTATE.withdrawn` | customers' robots; [hubs](../docs/hubs.md) | the estate's newest secret that a hub has proved; the estate's withdrawn keys |
+| `KEYRING.issued` | `leash keys` | each name's newest generation, and the region's sites |
+
+A relay, server or archive that cannot write its notes does not start. Nor does a robot whose key has been replaced, and is not yet noted.
+On a reload, a revocation takes effect even if its note cannot be written. The node warns, and tries again each second until the note is written.
+If keys are on a read-only mount, give each node a folder that outlasts it:

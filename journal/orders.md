@@ -101,3 +101,34 @@ A relay's file exists once the relay knows of another relay or an order, or has 
 
 A reason may have 500 bytes, and an order 16 KiB. Orders in force may take 48 KiB, which is about 700 orders, and holds may take 16 KiB more. A region's hold or limit takes 8 bytes more for each site. The ids of
 lifted orders are kept for good. All those from one boot of a relay take about 12 bytes.
+
+### Clearing faults, and moving nodes
+
+| verb | effect |
+| --- | --- |
+| `model VERSION` | Only that version plans, in place of the robot's own pin. Of several orders, the latest stands. `--fallback VERSION` plans while the first cannot. Without `--force`, some server must have the version, and each site a server of the fallback, or of the version if there is no fallback. |
+| `clear` | Clears the [faults](../docs/robots.md#a-base-that-does-not-follow) that a relay knew of when the command began, and no later fault. The command waits, and names each robot that is silent. A robot takes a clear only within 1 s of the command's asking, and with `--area` only if it knows itself inside. It is refused if no base has a fault. |
+
+| if | then |
+| --- | --- |
+| a relay moves to another site | The relay refuses to start until its file is moved away. A new keyring with the same site's name, or again with none, is taken for the same cluster, which keeps its orders. So move the file away when a relay moves between clusters that are no sites. |
+| a robot moves to another cluster | The robot keeps its orders, and status gives their ids. End one with `leash order lift ID --force`. A later `model` order outranks the old one, going by the clocks of the operators' computers. A robot that brings the lift of an order which stands at its new site gets no plans: give that order anew. |
+| a server shows a copy from another cluster, or under a retired secret | A relay cannot check that copy. The relay takes its site for one that gives orders. So delete `KEY.orders` when you move a server to another cluster. |
+
+### Several sites
+
+- **Shared servers bring a site the region's holds and limits that it missed,** as soon as they reach that site and one that has the order.
+  The site takes such an order only if the giver's key works there. No server or relay can forge or change one.
+- **Other sites need the watcher:** those that share no server, or that joined after the order. So give the region's watcher a key of its own: `leash watch ... --key watcher.key`. Every few seconds,
+  the watcher takes each of the region's holds and limits to any site that missed it or has joined since. A site that missed one drives until then.
+- **A site that joins a region with an operator holds its robots,** by an order that `list` shows. The watcher lifts that order once the site has
+  all of the region's orders. With no such watcher, `repeat` each of them, and then lift the hold. A site that returns, or takes a removed site's name, does the same.
+  So does each site that joined while that one was away, since it may lack that site's orders. `leash keys` names them all.
+- **Status shows the fault `orders_differ`** while a site lacks an order that is for the whole region. Run `leash order repeat ID`, or repeat
+  the lift. The watcher copies no lift, `model` or `record`, no order that any site has lifted, and none to a site that has revoked its giver.
+- A copy keeps the order's id and giver. If `list --json` finds only copies, it adds `copied_by`.
+- A key that lacks one of the region's sites makes the command exit with 5, and name that site. Issue the key again. A key that was issued
+  with `--site`, or from one site's keyring, gives orders for its own sites alone. Such a key cannot `repeat` a region's order, and its lift of one
+  exits with 5, since the order stands elsewhere.
+- `model` waits 1.5 s for a site that is out of reach, and then changes the other sites. The command names that site, and exits with 5. `repeat` the order when the site is back.
+- A lift goes to every site, since a robot may have moved. It must be durable at the order's sites, or with `--force` at all.

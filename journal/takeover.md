@@ -192,3 +192,20 @@ One more of 700 seeds was late, by the handshake of a desk 480 ms away, so the j
 3. A desk with a key for a whole region reads every site each second while it has no robot. That was tried with only two sites.
 4. Only the main camera is shown.
 5. A relay that restarts forgets the robots that fell silent while they waited.
+
+## In detail
+
+These details stood in the manual, which keeps only what a user acts on.
+
+### The queue, and the desk's states
+
+| a robot that is | means | until |
+| --- | --- | --- |
+| stuck | Plans have driven it for 10 s, and its position has stayed within 0.3 m. Its wheels may spin, or its model may stand. Waiting for a turn or under a hold does not count, and below a limit of 0.1 m/s it takes longer. Of what its wheels turn meanwhile, only the first 2 m count as driven. | it moves 0.3 m, finishes its task, parks or is taken over |
+
+A robot that falls silent stays in a desk's queue for an hour, as `unheard for 40 s`, unless its relay restarts. Status lists it among the unheard robots.
+If a relay or a site does not answer, the page names it, and lists its robots as they last were. In Python, `desk.mute_relays()` names it.
+
+The driver is sent about 8 pictures a second, and an onlooker about 5. Beyond a round trip of about 200 ms, the driver gets twice as many, so that the loss of one does not stop the robot.
+Pictures use no GPU. At 24 kB each, a driver takes 1.5 or 3 Mbit/s of the site's radio and line. The relay books that first, and the other robots share what is left.
+At a site with relays of its own and far servers, driving needs a line whose queue holds a whole picture with room to spare. With 24 kB, one rescue in ten still stalls at 8 Mbit/s, and most do at 6. On such a line, send smaller pictures.
