@@ -38,6 +38,9 @@ UNWATCHED = ("NO WITNESS: real-time priority is refused, so every trial counts, 
 # A failure with such words stands, however the host behaved.
 BINDING = re.compile("BROKEN PROMISE|CRASHED|Sanitizer|runtime error: |terminate called|Assertion `"
                      "|Segmentation fault|Terminated by signal (4|6|7|8|11)\\b")
+# The audit's words for a tick that the host may have cost, by stalls too short for these timers.
+# Such a trial shows nothing either way, so it neither passes nor fails.
+IN_DOUBT = b"missed amid short stalls"
 
 Span = tuple[float, float, int]  # When it began and ended, and on which core.
 
@@ -244,6 +247,8 @@ def main(command: list[str]) -> int:
                 raise
             if is_cut_short:
                 _kill_session(run.pid)
+        if IN_DOUBT in said:
+            Record(os.environ["LEASH_WITNESS"]).add("spoiled", 0, 0, 0)
         has_binding_words = bool(BINDING.search(said.decode(errors="replace")))
         status = run.returncode if run.returncode >= 0 else 128 - run.returncode
         if is_cut_short:

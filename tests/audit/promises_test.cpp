@@ -236,6 +236,25 @@ TEST(Bounded, NoStallOrPauseOf12MsExcusesATick) {
   EXPECT_EQ(broken_by({}), 1);
 }
 
+TEST(Bounded, ATickAmidShortStallsIsABreachThatIsInDoubt) {
+  Doctor run;
+  const auto row = run.first(Source::kStop, 4500ms);
+  const Duration at = row->at;
+  run.robot().motors.erase(row);
+  const auto in_doubt = [&](Duration from, int stalls) {
+    run.host.hold_ups.clear();
+    for (int i = 0; i < stalls; ++i) run.host.hold_ups.push_back({from + i * 3500us, 3ms});
+    const Report report = run.audit();
+    EXPECT_EQ(report.broken_promises, 1);
+    return report.verdict.doubtful_ticks;
+  };
+  EXPECT_EQ(in_doubt(at, 5), 1);
+  // tools/witness.py looks for these words.
+  EXPECT_TRUE(report::to_text({run.audit()}).find("missed amid short stalls") != std::string::npos);
+  EXPECT_EQ(in_doubt(at, 3), 0);
+  EXPECT_EQ(in_doubt(at - 200ms, 5), 0);
+}
+
 TEST(Bounded, StallsInOneRampDoNotAddUpToAnExcuse) {
   Doctor run;
   const auto brake = run.first(Source::kBrake, 3s);

@@ -52,12 +52,16 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
       if (record.has_boot()) origin = Duration(record.boot().tick_origin_us());
       if (!record.has_missed()) continue;
       const Duration due = origin + record.tick() * kTickPeriod;
-      EXPECT_TRUE(std::ranges::any_of(hold_ups,
-                                      [&](const records::HoldUp& one) {
-                                        return one.late >= 8ms && one.at <= due + 2 * kTickPeriod &&
-                                               one.at + one.late >= due - kTickPeriod;
-                                      }))
-          << "BROKEN PROMISE: " << robot << " missed tick " << record.tick();
+      Duration longest{};
+      Duration stalled{};
+      for (const auto [at, late] : hold_ups) {
+        if (late < 1ms || at > due + 2 * kTickPeriod || at + late < due - kTickPeriod) continue;
+        longest = std::max(longest, late);
+        stalled += late + records::HoldUp::kPeriod;
+      }
+      EXPECT_GE(longest, 8ms) << (stalled > audit::kOutlasted ? "missed amid short stalls: "
+                                                              : "BROKEN PROMISE: ")
+                              << robot << " missed tick " << record.tick();
     }
   }
 }

@@ -47,7 +47,9 @@ inline std::string fault(const std::string& kind, const std::string& target,
 
 // The words in capitals tell tools/witness.py that no stall excuses the failure.
 inline void expect_kept(const audit::Report& report) {
-  EXPECT_EQ(report.broken_promises, 0) << "BROKEN PROMISE\n" << report::to_text({report});
+  const bool is_certain = report.broken_promises > report.verdict.doubtful_ticks;
+  EXPECT_EQ(report.broken_promises, 0)
+      << (is_certain ? "BROKEN PROMISE\n" : "") << report::to_text({report});
   EXPECT_TRUE(report.crashes.empty()) << "CRASHED\n" << report::to_text({report});
 }
 

@@ -96,6 +96,7 @@ void add_promises(const audit::Report& report, Json& json) {
   json["missed_ticks"] = verdict.missed_ticks;
   json["missed_ticks_excused"] = {{"robot_frozen", verdict.frozen_ticks},
                                   {"host_held_up", verdict.held_up_ticks}};
+  json["missed_ticks_in_doubt"] = verdict.doubtful_ticks;
   json["broken_promises"] = report.broken_promises;
   json["findings"] = report.findings;
   json["crashes"] = report.crashes;

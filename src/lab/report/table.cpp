@@ -196,6 +196,11 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
     remarks.push_back(ticks_missed(verdict.held_up_ticks) +
                       " while the machine was held up, as a bare timer shows.");
   }
+  if (verdict.doubtful_ticks > 0) {
+    remarks.push_back(ticks_missed(verdict.doubtful_ticks) +
+                      " amid short stalls of the machine. These may be the cause, but are no "
+                      "excuse. Repeat the run on a calmer machine.");
+  }
   add_some(report.crashes, remarks);
   add_media(report, remarks);
   std::vector<std::string> orders;

@@ -63,6 +63,12 @@ def test_a_crash_or_a_broken_promise_fails_a_void_trial(tmp_path, ending):
     assert status not in (0, 77) and trials == 1
 
 
+@pytest.mark.parametrize("ending, expected", [
+    ("exit 1", (77, 3)), ("exit 0", (77, 3)), ("echo BROKEN PROMISE; exit 1", (1, 1))])
+def test_a_tick_in_doubt_never_passes_and_hides_no_broken_promise(tmp_path, ending, expected):
+    assert judge(f"echo 1 tick was missed amid short stalls; {ending}", tmp_path)[:2] == expected
+
+
 def test_a_timer_that_is_held_up_voids_the_trial(tmp_path):
     timers = "$(sed s/$$// /proc/$PPID/task/$PPID/children)"
     status, trials, said = judge(

@@ -119,11 +119,15 @@ class BootTicks {
     return now > 0s && std::min(all, *behind_ + now) > fitting * kOutlasted;
   }
 
+  [[nodiscard]] bool amid_stalls(Tick tick) const {
+    return evidence_.run.stalled(evidence_.robot.name, around(tick)) > kOutlasted;
+  }
+
+  // Short stalls alone are no excuse: a large host always has some, on one processor or another.
   [[nodiscard]] bool excused(Tick tick) const {
-    const std::string& name = evidence_.robot.name;
     if (overtaxes_stop(tick)) return true;
-    return (frozen(tick) || evidence_.run.held_up(name, around(tick))) &&
-           evidence_.run.stalled(name, around(tick)) > kOutlasted;
+    return (frozen(tick) || evidence_.run.held_up(evidence_.robot.name, around(tick))) &&
+           amid_stalls(tick);
   }
 
   void miss(Tick tick, std::string_view how) {
@@ -131,8 +135,8 @@ class BootTicks {
     if (excused(tick)) {
       ++(frozen(tick) ? verdict_.frozen_ticks : verdict_.held_up_ticks);
     } else {
-      const Duration at = start_of(tick);
-      breach(evidence_, at, fmt::format("tick {} {}", tick, how), verdict_);
+      verdict_.doubtful_ticks += amid_stalls(tick);
+      breach(evidence_, start_of(tick), fmt::format("tick {} {}", tick, how), verdict_);
     }
   }
 

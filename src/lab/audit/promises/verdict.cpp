@@ -37,6 +37,7 @@ Verdict& Verdict::operator+=(const Verdict& other) {
   missed_ticks += other.missed_ticks;
   frozen_ticks += other.frozen_ticks;
   held_up_ticks += other.held_up_ticks;
+  doubtful_ticks += other.doubtful_ticks;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
   return *this;
 }

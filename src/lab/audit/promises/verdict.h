@@ -50,10 +50,11 @@ struct Verdict {
   std::int64_t um_past_500ms = 0;
   Distribution stopping;  // From a lease's end to rest.
   std::int32_t top_speed_um_s = 0;
-  Distribution lateness;           // Of ticks, leaving out those of frozen robots.
-  std::int64_t missed_ticks = 0;   // All of them, with the two excused kinds below.
-  std::int64_t frozen_ticks = 0;   // The scenario froze the robot.
-  std::int64_t held_up_ticks = 0;  // The host's bare timer was held up too.
+  Distribution lateness;            // Of ticks, leaving out those of frozen robots.
+  std::int64_t missed_ticks = 0;    // All of them, with the two excused kinds below.
+  std::int64_t frozen_ticks = 0;    // The scenario froze the robot.
+  std::int64_t held_up_ticks = 0;   // The host's bare timer was held up too.
+  std::int64_t doubtful_ticks = 0;  // Breaches amid stalls that were each too short to excuse one.
   std::map<std::string, std::int64_t> refusals;
 
   void breach(Promise promise, Duration at, std::string sentence, std::int64_t count = 1);
