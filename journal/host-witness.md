@@ -26,6 +26,7 @@ builds for sanitizers and for Arm need no copy. A shared `main` for GoogleTest w
 under the sanitizer or the emulator.
 
 - **The witness never sees the result when it judges the host.** To repeat only failures would let a test that fails half of the time pass.
+  The one exception is [a missed tick amid short stalls](bugs/ticks-skipped-with-no-witness.md).
 - **Each timer is a process at priority 60**, outside the trial's session. Nothing that a test freezes or Leash runs can delay it. The kernel's
   count of stolen time is no use: it read 40% while a fleet drove 16 m.
 - **A trial gets two cores.** Timers on 32 would void 16 times as often. A timer that woke every 2 ms cost 2.5% of its core, so it wakes every 3.

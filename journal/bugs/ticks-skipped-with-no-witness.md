@@ -24,4 +24,16 @@ The tests had deleted their records, and now keep them when they fail. Thirty fl
 
 **That sixth kept its records.** The host took about 8% of the cores. The robot's tick was due at 3.903 s, and from 3.900 to 3.928 s some core's timer was late without a break: by 3.0, 2.5, 2.4, 2.4, 7.6, 4.6 and 6.3 ms.
 The audit excuses a tick only beside one stall of 8 ms. So the host is the likely cause, in pieces that are each too short to count. It is not proved, since the records name neither a timer's core nor the robot's.
-The audit was left as it is. A rule that adds up all cores' stalls would excuse most ticks on a large host. The mend is to record those cores, and add up the stalls of the robot's own.
+
+**The stalls took turns.** That test had two cores, and each stall began as the one before it ended, on the other core. The host may have run both on one core of its own. The kernel then hands a waiting
+thread to the core that looks idle, which is the one that has just been stopped. Two other robots ticked through the same 28 ms. A tick thread that was itself slow, and moved from core to core, would leave the same marks.
+So the thread was timed from inside, in 135 runs of the fleets' tests while the host took 2% of the cores. Outside the scenarios' pauses, 14 ticks ended over 11 ms late. All 14 had woken late, and none spent 1 ms on its work.
+
+| option | why it was or was not taken |
+| --- | --- |
+| Add up the stalls of the robot's own core | This was the first plan. But a thread that is handed to and fro has no core of its own. |
+| Excuse a tick if all cores' stalls fill it | With 32 cores of which 8% are taken, some core is stalled 93% of the time. It would excuse nearly any tick. |
+| **Keep the breach, and say that it is in doubt** | Nothing passes that failed before. `leash run` still exits with 1, and a test's trial is void. |
+
+A tick is in doubt if timers lost over 12 ms around it, in pieces under 8 ms. That is the one case in which the witness looks at a trial's output to void it. Its own timers wake every 3 ms, and cannot see such pieces.
+A flaw that skips ticks by itself would also do so away from stalls, and that still fails any trial. One that always skipped them amid stalls would leave its tests with no verdict, which fails `./dev test all`.
