@@ -1,4 +1,4 @@
-// A node's state in Prometheus's text format. docs/monitoring.md lists the metrics.
+// A node's state in Prometheus's text format. docs/monitoring.md names the families.
 #pragma once
 
 #include <string>
