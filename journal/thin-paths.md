@@ -76,6 +76,15 @@ The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, o
 | `pinned-robots` | 1 | 9500436 |
 | `persons` | 1 | 9500656 |
 
+The 21 of `pods`, `batching`, `pooling`, `hubs` and `recovery` were played again at df6076b5, and all still failed. They are of four kinds, and no one rule would mend them.
+
+| kind | trials | how far they missed |
+| --- | --- | --- |
+| A fleet stays slow after its faults. | 8 | It has plans for a third to a half of its twin's ticks. In four, that twin has them for under 30%. |
+| A fleet, or one robot, is slow to start again. | 6 | In two, the pool can keep only about one robot going. |
+| Batches of 16 drive less than single calls. | 4 | 84 to 90% of the metres. Three have leases of 1,500 ms. |
+| A pod of two GPUs drives less than the two alone. | 3 | 87 to 93%. |
+
 None broke P1 to P5. **Seed 9500656 of `persons` fails with "hold ignored",** as it did before these changes. The flagged tick is a full brake under a hold on an area, and the robot then stops and starts again several times a second.
 The judge is wrong. The log shows two spells, of ticks 726 to 729 and 741 to 742, and the judge takes tick 742 for 300 ms into one hold. An area binds a robot outside it so, for as long as the robot may have crossed the edge.
 
