@@ -11,8 +11,8 @@ def flags_for(estate, voters):
     return [word for hub in voters for word in ("--hub", estate.addresses[hub])]
 
 
-def elect(estate, voters, restarted, *flags):
-    estate.keys("estate", *flags_for(estate, voters), *flags)
+def elect(estate, voters, restarted):
+    estate.keys("estate", *flags_for(estate, voters))
     for hub in restarted:
         estate.kill(hub)
     for hub in restarted:
@@ -24,6 +24,20 @@ def hold(estate, hub):
     done = estate.site.leash("order", "hold", "--all", "--why", "spill", "--timeout", 30,
                              "--key", "c1/operator.key", "--relay", estate.addresses[hub])
     assert done.returncode == 0, done.stderr
+
+
+def back_up(estate, hubs):
+    for hub in hubs:
+        shutil.copytree(estate.folder / f"hub-{hub}", estate.folder / f"backup-{hub}")
+
+
+def restore(estate, hubs):
+    for hub in hubs:
+        estate.kill(hub)
+        shutil.rmtree(estate.folder / f"hub-{hub}")
+        shutil.copytree(estate.folder / f"backup-{hub}", estate.folder / f"hub-{hub}")
+    for hub in hubs:
+        estate.start(hub)
 
 
 def check_is_refused(estate, robot, hubs):
@@ -38,10 +52,10 @@ def check_is_refused(estate, robot, hubs):
 
 
 def test_a_hub_that_runs_on_through_a_change_of_voters_steers_nobody(make_site):
-    estate = Estate(make_site(relays=0), hubs=3, zones=1)
-    refused = estate.site.leash("keys", "estate", "estate.toml", *flags_for(estate, [0]))
+    estate = Estate(make_site(relays=0), hubs=3, zones=1, voters=[0, 1])
+    refused = estate.site.leash("keys", "estate", "estate.toml", *flags_for(estate, [2]))
     assert refused.returncode == 2 and "keep at least half" in refused.stderr
-    elect(estate, [0, 1], [0, 1, 2])
+    estate.start(2)
     estate.serve(Kserve(slow(0.03, steady(0.5))).url)
     estate.customer("c1", "tray")
     robot = estate.robot("c1/tray", hubs=[1]).drives()
@@ -55,26 +69,18 @@ def test_a_hub_that_runs_on_through_a_change_of_voters_steers_nobody(make_site):
 
 def test_hubs_restored_from_before_a_change_of_voters_learn_of_it_from_a_server(make_site):
     first, later = [0, 3], [1, 2, 4, 5]
-    estate = Estate(make_site(relays=0), hubs=6, zones=3)
-    for hub in later:
-        estate.kill(hub)
-    elect(estate, first, first, "--force")
+    estate = Estate(make_site(relays=0), hubs=6, zones=3, voters=first)
     estate.serve(Kserve(slow(0.03, steady(0.5))).url)
     estate.customer("c1", "tray")
     robot = estate.robot("c1/tray", hubs=first).drives()
     robot.exit()
-    for hub in first:
-        shutil.copytree(estate.folder / f"hub-{hub}", estate.folder / f"backup-{hub}")
-    elect(estate, first + later, first + later)
+    back_up(estate, first)
+    estate.kill(3)
+    elect(estate, [0, *later], [0, *later])
     estate.customer("c2", "cart")
-    estate.robot("c2/cart", hubs=first).drives().exit()  # So the zone's server has met new hubs.
+    estate.robot("c2/cart", hubs=[0]).drives().exit()  # So the zone's server has met new hubs.
     hold(estate, 0)
     for hub in later:
         estate.hubs[hub].send_signal(signal.SIGSTOP)
-    for hub in first:
-        estate.kill(hub)
-        shutil.rmtree(estate.folder / f"hub-{hub}")
-        shutil.copytree(estate.folder / f"backup-{hub}", estate.folder / f"hub-{hub}")
-    for hub in first:
-        estate.start(hub)
+    restore(estate, first)  # Even the retired one.
     check_is_refused(estate, robot, first)

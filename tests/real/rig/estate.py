@@ -10,14 +10,16 @@ from .site import PRETEND
 
 class Estate:
     """In the folder of a site with no relays. Each hub has a disk of its own, the folder hub-N, and
-    is in the zone N modulo `zones`. The master keyring is estate.toml."""
+    is in the zone N modulo `zones`. The master keyring is estate.toml. With `voters`, only
+    those are listed and started."""
 
-    def __init__(self, site, hubs=2, zones=2):
+    def __init__(self, site, hubs=2, zones=2, voters=None):
         self.site, self.folder = site, site.folder
         self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(hubs)]
         self.zones = [self.addresses[zone::zones] for zone in range(zones)]
         self.hubs = [None] * hubs
-        self.keys("estate", *(word for address in self.addresses for word in ("--hub", address)))
+        self.listed = [self.addresses[i] for i in voters or range(hubs)]
+        self.keys("estate", *(word for address in self.listed for word in ("--hub", address)))
         site.write("pattern.toml",
                    f'{PRETEND}[log]\nfolder = "LOG"\nkeep_days = 1\nimages_mb = 0\n')
         for zone in range(zones):
@@ -30,7 +32,8 @@ class Estate:
                        f'keyring = "zone.toml"\nestate = "estate.toml"\n'
                        f"relays = {json.dumps(self.zones[i % zones])}\n")
             self.install(i)
-            self.start(i)
+            if address in self.listed:
+                self.start(i)
 
     def keys(self, verb, *words):
         return run(LEASH, "keys", verb, "estate.toml", *words, cwd=self.folder)
@@ -42,8 +45,9 @@ class Estate:
         self.hubs[i] = self.site.spawn(f"hub-{i}", LEASH, "relay", f"hub-{i}/hub.toml")
 
     def kill(self, i):
-        self.hubs[i].kill()
-        self.hubs[i].wait()
+        if self.hubs[i]:
+            self.hubs[i].kill()
+            self.hubs[i].wait()
 
     def steered(self, i):
         """How many robots are attached to that hub."""
