@@ -174,6 +174,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [A ROS publisher is trusted on evidence alone](ros-counts.md) | current |
 | [A speed limit at run time, and tasks that chain](speed-limit-and-chains.md) | current |
 | [An order to 400 sites asks only those that have yet to take it](orders-to-400-sites.md) | current |
+| [Each change of an estate's voters retires one for good](changing-voters.md) | current |
 | [Only the robot knows where it is](positions.md) | current |
 | [Operators' orders](orders.md) | current |
 | [Orders for 2,000 customers, on hubs in several zones](estate-orders.md) | current |

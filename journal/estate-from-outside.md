@@ -28,7 +28,7 @@ The judge catches 19 doctored records. It also raised three false alarms, which 
 
 | breach | state |
 | --- | --- |
-| Hubs that were restored from before the voters changed drove a robot 5.4 m under a confirmed hold | [narrowed](bugs/hubs-on-an-old-list-of-voters.md). Beside a server with no notes it is still 5.6 m |
+| Hubs that were restored from before the voters changed drove a robot 5.4 m under a confirmed hold | [narrowed](bugs/hubs-on-an-old-list-of-voters.md). Beside a server with no notes it was still 5.6 m, until [each change retired a voter](changing-voters.md) |
 | So did a hub that was restarted in turn, as `leash keys estate` advised | [fixed](bugs/hubs-on-an-old-list-of-voters.md) |
 | A lone GPU's batch quoted one customer's task to another | [fixed](bugs/batch-error-quotes-other-customer.md) |
 | A revocation was confirmed unsaved, and a restart lost it | [fixed](bugs/hubs-confirm-unsaved-revocation.md) |

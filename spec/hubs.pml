@@ -7,8 +7,7 @@
  * restart at any time, and any number have their disks wiped or restored, so long as one voter's
  * disk is left that has had the confirmed word for as long as an echo lasts.
  *
- * The list of voters is fixed. All hubs stop for a change, and Endpoint::admit() keeps customers
- * from a hub that has heard of a later list than its own.
+ * The list of voters is fixed here. voters.pml has its changes.
  *
  * An echo that a hub counts may end at any step. The voter that gave it knows when it is over.
  *

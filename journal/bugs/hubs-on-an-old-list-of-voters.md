@@ -14,6 +14,6 @@ lie on servers' disks, and must be taken before a server's slots are used. A hub
 
 Stopping whenever two hubs differ was simpler, but restored hubs catch up from each other before any other reaches them. Putting the count in the master's own list would have let the next `revoke` stop the estate.
 
-**What is left.** A hub hears of nothing if no other hub, and no server that has met the new list, can reach it. Only a joint quorum would let a running hub be cut off safely during a change.
+**What is left.** Restored hubs that meet no such news are [kept from steering in another way](../changing-voters.md). A running hub hears of nothing if no other hub, and no server that has met the new list, can reach it. Only a joint quorum would let a running hub be cut off safely during a change.
 
 **Test.** tests/real/hubs/test_voters.py.

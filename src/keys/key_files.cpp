@@ -182,6 +182,7 @@ Result<Keyring> parse_keyring(config::Document document) {
   keyring.hubs = root.texts("hubs");
   keyring.hubs_changes =
       static_cast<std::uint32_t>(root.integer("hubs_changes", 0, {0, INT32_MAX}));
+  keyring.retired_hubs = root.texts("retired_hubs");
   if (root.has("site")) keyring.site = read_site(root.table("site"));
   return document.finish().map([&] { return std::move(keyring); });
 }
@@ -285,6 +286,8 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   if (!keyring.site.name.empty()) text += fmt::format("site = {{{}}}\n", to_toml(keyring.site));
   if (keyring.is_estate()) text += fmt::format("hubs = [{}]\n", each_in_quotes(keyring.hubs));
   if (keyring.hubs_changes > 0) text += fmt::format("hubs_changes = {}\n", keyring.hubs_changes);
+  if (!keyring.retired_hubs.empty())
+    text += fmt::format("retired_hubs = [{}]\n", each_in_quotes(keyring.retired_hubs));
   text += "nodes = [\n";
   std::map<std::string, Keyring::Node> entries = keyring.nodes;
   for (const std::string& site : keyring.region) {

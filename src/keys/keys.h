@@ -97,6 +97,7 @@ struct Keyring {
   std::map<std::string, std::uint32_t> left_out;
   std::vector<std::string> hubs;   // Only an estate's keyring has any: addresses to start from.
   std::uint32_t hubs_changes = 0;  // How often that list has been changed.
+  std::vector<std::string> retired_hubs;  // Those that it has dropped. They never run again.
 
   [[nodiscard]] bool is_estate() const { return !hubs.empty(); }
 };

@@ -66,6 +66,15 @@ TEST_F(ConfigTest, ARelayRefusesAnAddressThatNobodyCouldReach) {
   }
 }
 
+TEST_F(ConfigTest, AHubRefusesAnAddressThatItsEstateHasRetired) {
+  ASSERT_TRUE(
+      io::write_keyring(folder / "estate.toml", {.secrets = {io::random_secret()},
+                                                 .hubs = {"hub:7300"},
+                                                 .retired_hubs = {"relay-a.example:7300"}}));
+  EXPECT_THAT(refusal(load_config(shipped("relay.toml"), read_relay_config)),
+              HasSubstr("address: the estate has retired"));
+}
+
 TEST_F(ConfigTest, ABaseThatOnlyKnowsATimeoutSpeedsUpNoFasterThanItBrakes) {
   issue("picker", wire::Role::kRobot);
   const auto file = folder.write("robot.toml", R"(key = "server.key"

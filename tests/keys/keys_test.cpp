@@ -96,6 +96,22 @@ TEST_F(KeysCommand, RobotsThatJoinACustomerKeepItsPlanUnlessAWeightIsGiven) {
   EXPECT_THAT(add("c3/c"), HasSubstr("robot c3/c, weight 1,"));
 }
 
+TEST_F(KeysCommand, EachChangeOfVotersRetiresOneForGood) {
+  const auto elect = [&](std::string_view voters, std::string flags = "") {
+    for (const char voter : voters) flags += fmt::format(" --hub 127.0.0.1:{}", voter);
+    return test::run(fmt::format("keys estate {} {}", path("estate.toml"), flags));
+  };
+  elect("12");
+  const std::string first = test::text_of(path("estate.toml"));
+  EXPECT_THAT(elect("1234", "--force"), refused("replace one of 127.0.0.1:1, 127.0.0.1:2"));
+  EXPECT_THAT(elect("34"), refused("keep at least half"));
+  EXPECT_EQ(test::text_of(path("estate.toml")), first);
+  EXPECT_THAT(elect("1345"), HasSubstr("Retired for good: 127.0.0.1:2."));
+  EXPECT_THAT(elect("1345"), HasSubstr("Those are its hubs already"));
+  EXPECT_THAT(elect("13"), HasSubstr("Retired for good: 127.0.0.1:4, 127.0.0.1:5."));
+  EXPECT_THAT(elect("12", "--force"), refused("127.0.0.1:2 is retired"));
+}
+
 TEST_F(KeysCommand, RetiringNamesEveryNodeThatLacksANewKey) {
   issue("a b c --role robot");
   keys("rotate");

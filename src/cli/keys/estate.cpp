@@ -77,14 +77,24 @@ Result<std::string> rest_of_config(const fs::path& pattern) {
   return fail("{}: remove `key` and `relays`, since each robot gets its own", pattern.string());
 }
 
-// Any half of the old voters has each confirmed order.
+// Any half of the old voters has each confirmed order. But voters that are all restored take that
+// for a power cut, and steer. So each change retires one for good (spec/voters.pml).
 Result<> change_hubs(const Arguments& arguments, io::Keyring estate,
                      const std::set<std::string>& hubs) {
   if (hubs == std::set(estate.hubs.begin(), estate.hubs.end()))
     return save(arguments.keyring, estate, "Those are its hubs already.");
-  const std::size_t kept =
-      std::ranges::count_if(estate.hubs, [&](auto& hub) { return hubs.contains(hub); });
-  if (2 * kept < estate.hubs.size() && !arguments.force) {
+  for (const std::string& hub : estate.retired_hubs) {
+    if (hubs.contains(hub)) return fail("{} is retired for good; choose another address", hub);
+  }
+  std::vector<std::string> dropped = estate.hubs;
+  std::erase_if(dropped, [&](const std::string& hub) { return hubs.contains(hub); });
+  if (dropped.empty()) {
+    return fail(
+        "replace one of {} with a new machine at a new address. If all of those were ever restored "
+        "from today's backups, they could steer through later holds",
+        fmt::join(estate.hubs, ", "));
+  }
+  if (2 * dropped.size() > estate.hubs.size() && !arguments.force) {
     return fail(
         "keep at least half of {}, or confirmed orders may be lost. If those hubs have only moved, "
         "with their disks, add --force",
@@ -92,9 +102,12 @@ Result<> change_hubs(const Arguments& arguments, io::Keyring estate,
   }
   estate.hubs.assign(hubs.begin(), hubs.end());
   ++estate.hubs_changes;
+  estate.retired_hubs.insert(estate.retired_hubs.end(), dropped.begin(), dropped.end());
   return save(arguments.keyring, estate,
-              "Stop EVERY hub, copy the keyring to each, and only then start them. A hub that "
-              "runs on with the old list can miss a hold.");
+              fmt::format("Stop EVERY hub, copy the keyring to each, and only then start them. A "
+                          "hub that runs on with the old list can miss a hold.\n"
+                          "Retired for good: {}. Never start or restore a hub there again.",
+                          fmt::join(dropped, ", ")));
 }
 
 }  // namespace

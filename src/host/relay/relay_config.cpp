@@ -85,6 +85,11 @@ void read_estate(config::Table root, RelayConfig& config) {
   config.options.hubs = config.estate.hubs;
   if (!config.estate.secrets.empty() && !config.estate.is_estate())
     root.refuse("estate", "is no estate's keyring; make one with `leash keys estate`");
+  if (std::ranges::count(config.estate.retired_hubs, config.options.address) > 0) {
+    root.refuse("address",
+                "the estate has retired this address for good. Take the hub out of service, and "
+                "delete its backups, since it could steer through holds once restored");
+  }
   if (config.options.name.find('/') != std::string::npos)
     root.refuse("name", "a hub's name may have no slash");
 }

@@ -2,7 +2,7 @@
 import shutil
 import signal
 
-from rig import Kserve, now, slow, steady, wait_for
+from rig import LEASH, Kserve, now, slow, steady, wait_for
 from rig.estate import Estate
 from rig.verdicts import promise
 
@@ -84,3 +84,53 @@ def test_hubs_restored_from_before_a_change_of_voters_learn_of_it_from_a_server(
         estate.hubs[hub].send_signal(signal.SIGSTOP)
     restore(estate, first)  # Even the retired one.
     check_is_refused(estate, robot, first)
+
+
+def test_no_restore_of_the_hubs_in_service_makes_an_earlier_list_whole(make_site):
+    """No node in reach knows of the change, so the first two hubs together would steer."""
+    site = make_site(relays=0)
+    first, later = [0, 3], [1, 2, 4, 5]
+    estate = Estate(site, hubs=6, zones=3, voters=first)
+    estate.serve(Kserve(slow(0.03, steady(0.5))).url)
+    estate.customer("c1", "tray")
+    robot = estate.robot("c1/tray").drives()
+    robot.exit()
+    back_up(estate, first)
+
+    # The operator keeps as many hubs as Leash allows.
+    if site.leash("keys", "estate", "estate.toml", *flags_for(estate, first + later),
+                  "--force").returncode != 0:
+        estate.keys("estate", *flags_for(estate, [0, *later]))
+    for hub in first + later:
+        estate.kill(hub)
+        estate.install(hub)
+    in_service = [hub for hub in first + later
+                  if site.leash("relay", f"hub-{hub}/hub.toml", "--check").returncode == 0]
+    for hub in in_service:
+        estate.start(hub)
+    hold(estate, 0)
+
+    for hub in later:
+        estate.kill(hub)
+    server = next(each for each in site.started if each.name == "gpu-0")
+    server.kill()
+    server.wait()
+    for note in site.folder.glob("gpu-0.key.*"):
+        note.unlink()
+    restore(estate, [hub for hub in first if hub in in_service])
+    site.spawn("gpu-0", LEASH, "server", "gpu-0.toml")
+    restored = now()
+    robot.start()
+    assert wait_for(lambda: len(robot.ticks(restored)) > 300, 60)
+    with promise():
+        assert robot.metres(restored) == 0
+
+    # Every hub has been down, and they need no more than the newest list to steer again.
+    estate.kill(0)
+    estate.install(0)
+    for hub in in_service:
+        estate.start(hub)
+    estate.customer("c2", "cart")
+    estate.robot("c2/cart").drives()
+    with promise():
+        assert robot.metres(restored) == 0
