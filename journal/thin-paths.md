@@ -85,8 +85,8 @@ The 21 of `pods`, `batching`, `pooling`, `hubs` and `recovery` were played again
 | Batches of 16 drive less than single calls. | 4 | 84 to 90% of the metres. Three have leases of 1,500 ms. |
 | A pod of two GPUs drives less than the two alone. | 3 | 87 to 93%. |
 
-None broke P1 to P5. **Seed 9500656 of `persons` fails with "hold ignored",** as it did before these changes. The flagged tick is a full brake under a hold on an area, and the robot then stops and starts again several times a second.
-The judge is wrong. The log shows two spells, of ticks 726 to 729 and 741 to 742, and the judge takes tick 742 for 300 ms into one hold. An area binds a robot outside it so, for as long as the robot may have crossed the edge.
+None broke P1 to P5. **Seed 9500656 of `persons` failed with "hold ignored",** as it did before these changes. The flagged tick is a full brake under a hold on an area, and the robot then stops and starts again several times a second.
+The judge was wrong, and now counts a brake from the last plan that drove without the order. The log shows two spells, of ticks 726 to 729 and 741 to 742, and the judge took tick 742 for 300 ms into one hold. An area binds a robot outside it so, for as long as the robot may have crossed the edge.
 
 ## What failed, and wrong guesses
 

@@ -126,6 +126,45 @@ TEST(OrderJudge, ALiftCountsForItsOwnTickOnlyOnceTheOperatorHasBegunIt) {
   EXPECT_THAT(with_a_plan_on(lifted - 1, lifting->at), testing::HasSubstr("hold ignored"));
 }
 
+// An area binds a robot at its edge only now and then. The limit's records serve to show that.
+TEST(OrderJudge, ABrakeBeginsAnewOnlyIfAPlanDroveBetweenTwoSpellsOfAHold) {
+  audit::Doctor run(R"(
+    [[orders]]
+    verb = "hold"
+    area = [-99, -99, 99, -99, 99, 99, -99, 99]
+    at_s = 1
+    [[orders]]
+    verb = "limit"
+    to = 0.5
+    at_s = 6
+    for_s = 0.1)");
+  Tick freed = 0;
+  Tick held = 0;
+  run.change_log([&](log::Record& record) {
+    if (!record.has_orders()) return;
+    held = record.tick();
+    if (record.orders().orders_size() < 2) return;
+    freed = record.tick();
+    record.mutable_orders()->clear_orders();
+  });
+  ASSERT_THAT(held - freed, testing::AllOf(testing::Gt(1), testing::Lt(10)));
+  const std::vector<records::Motor> rows = run.robot().motors;
+  const auto with = [&](Tick planned, Tick moving) {
+    run.robot().motors = rows;
+    for (records::Motor& row : run.robot().motors) {
+      if (row.tick == planned) row.source = records::Source::kPlan;
+      if (row.tick == moving) row.velocity.linear_um_s = 1000;
+    }
+    run.save();
+    return judge_orders(audit::Run::open({run.dir()}).value()).value();
+  };
+  EXPECT_EQ(with(freed + 1, held + 2), "");
+  EXPECT_EQ(with(held, held + 15), "");
+  EXPECT_THAT(with(held, held + 16), testing::HasSubstr("hold ignored"));
+  EXPECT_THAT(with(-1, held + 2), testing::HasSubstr("hold ignored"));
+  EXPECT_THAT(with(held + 1, -1), testing::HasSubstr("hold ignored"));
+}
+
 // A stop with no end stands in for a robot that ignores the lift.
 TEST(OrderTrial, FailsIfARobotStandsOnAfterALift) {
   const auto failure_with = [](const std::string& more) {

@@ -244,11 +244,14 @@ class OrderJudge {
     const Told& told = one.told;
     const records::Motor* last = nullptr;
     const records::Motor* planned = nullptr;
+    const records::Motor* unbound = nullptr;  // The last plan that drove without the order.
     for (const records::Motor& row : one.records.motors) {
       if (row.source == records::Source::kWatchdog || row.discarded || row.between_ticks) continue;
-      if (last != nullptr && one.logged(row) != nullptr) check_obedience(one, *last, row);
+      const bool is_bound = one.logged(row) != nullptr;
+      if (last != nullptr && is_bound) check_obedience(one, *last, row, unbound);
       last = &row;
       if (row.source != records::Source::kPlan) continue;
+      if (!is_bound) unbound = &row;
       const bool starts =
           planned == nullptr || planned->boot != row.boot || planned->frame != row.frame;
       planned = &row;
@@ -263,10 +266,14 @@ class OrderJudge {
     }
   }
 
-  // From its next tick, a robot slows until it keeps to the order.
-  void check_obedience(const Case& one, const records::Motor& last, const records::Motor& row) {
+  // From its next tick, a robot slows until it keeps to the order. An area may let go of a robot at
+  // its edge, and bind it again a few ticks later.
+  void check_obedience(const Case& one, const records::Motor& last, const records::Motor& row,
+                       const records::Motor* unbound) {
     const lab::Order& order = *one.told.order;
-    const bool may_be_braking = one.logged(row, kTimeToBrake) == nullptr;
+    const bool may_be_braking = one.logged(row, kTimeToBrake) == nullptr ||
+                                (unbound != nullptr && unbound->boot == row.boot &&
+                                 row.tick - unbound->tick <= kTimeToBrake / kTickPeriod);
     const bool is_planned = row.source == records::Source::kPlan;
     const auto um_s = std::abs(row.velocity.linear_um_s);
     if (order.verb == Verb::kHold) {
