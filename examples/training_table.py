@@ -43,7 +43,8 @@ def read_csv(path: Path) -> Iterator[dict[str, str]]:
 
 def text_of(cell: str) -> str:
     """Without the apostrophe that keeps a spreadsheet from running it."""
-    return sys.intern(cell[1:] if cell[:1] == "'" and cell[1:2] in tuple("=+-@\t\r") else cell)
+    is_guarded = cell[:1] == "'" and cell.lstrip("'")[:1] in tuple("=+-@\t\r")
+    return sys.intern(cell[1:] if is_guarded else cell)
 
 
 def export(leash: str, *words: Any, quietly: bool = False) -> None:

@@ -9,9 +9,11 @@
 
 namespace leash {
 
-// Text that a spreadsheet would run as a formula gets an apostrophe before it. Not for numbers.
+// Text that a spreadsheet would run as a formula gets an apostrophe before it. So does such text
+// behind apostrophes of its own, so that a reader can take one off. Not for numbers.
 inline std::string csv_text(std::string_view text) {
-  std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "'" : "";
+  const std::size_t sign = text.find_first_of("=+-@\t\r");
+  std::string cell = sign != text.npos && sign == text.find_first_not_of('\'') ? "'" : "";
   if (text.find_first_of(",\"\r\n") == text.npos) return cell.append(text);
   for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
   return '"' + cell + '"';

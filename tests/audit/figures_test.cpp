@@ -301,6 +301,9 @@ TEST(Files, TextInACellStaysText) {
   EXPECT_EQ(csv_text("pool:1"), "pool:1");
   EXPECT_EQ(csv_text("a,\"b\"\n"), "\"a,\"\"b\"\"\n\"");
   EXPECT_EQ(csv_text("=1+1"), "'=1+1");
+  EXPECT_EQ(csv_text("'=a"), "''=a");
+  EXPECT_EQ(csv_text("'a-b"), "'a-b");
+  EXPECT_EQ(csv_text("'"), "'");
   EXPECT_EQ(csv_text("=A(1,2)"), "\"'=A(1,2)\"");
 }
 

@@ -211,7 +211,7 @@ def test_a_robot_that_keeps_no_images_keeps_no_clips(site, archive):
 
 def test_the_example_makes_a_table_for_training(site, archive):
     robot = site.robot("first", FACING, log="keep_days = 1").drives(0.8)
-    robot.do("robot.set_task('=second, \"é\"')")
+    robot.do("robot.set_task('=second, \"é\"', name=\"'=a\")")
     robot.drives(0.8).do("robot.mark()")
     robot.exit()
     run(sys.executable, ROOT / "examples/training_table.py", "set", robot.log, "--steps", 5,
@@ -219,6 +219,7 @@ def test_the_example_makes_a_table_for_training(site, archive):
     rows = list(map(json.loads, (site.folder / "set/table.jsonl").open()))
     assert {(row["episode_index"], row["task"]) for row in rows} == {
         (0, "first"), (1, '=second, "é"')}
+    assert {row["task_name"] for row in rows if row["episode_index"] == 1} == {"'=a"}
     assert all((site.folder / "set" / row["image"]).exists() for row in rows)
     # The state's speed is the last command before the capture, and the brake is 4 m/s^2.
     steps = sorted(abs(row["action"][0][0] - row["state"][3]) for row in rows)
