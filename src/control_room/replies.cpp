@@ -213,8 +213,10 @@ void check_names(const Round& round, Reply& reply) {
     };
     if (std::ranges::any_of(round.sites, has_one)) continue;
     if (round.errand.wait) reply.outcome = std::max(reply.outcome, Reply::Outcome::kNotObeyed);
-    reply.problems.push_back(
-        fmt::format("{} fits none of the robots that the relays hear now", in_quotes(pattern)));
+    // The relays name no robot that a share leaves out.
+    reply.problems.push_back(fmt::format("{} fits none of the robots{} that the relays hear now",
+                                         in_quotes(pattern),
+                                         robots.has_hundredths() ? " within --percent" : ""));
   }
 }
 

@@ -164,6 +164,8 @@ def test_each_pattern_fits_a_robot_or_is_named(site):
     assert (given["robots"], given["obeying"]) == (["robot-[1,2]", "robto-3"], ["robot-1"])
     assert given["problems"] == ['"robto-3" fits none of the robots that the relays hear now']
     assert "\ufffdl" in robot.do("robot.restraints()")[0]  # That reason was Latin-1.
+    [problem] = desk("hold", "--robots", "robot-1", "--percent", 1, "--why", "few")["problems"]
+    assert problem == '"robot-1" fits none of the robots within --percent that the relays hear now'
 
 
 def test_python_gives_the_same_orders(site):
