@@ -173,7 +173,7 @@ void Reporter::fill_state(Instant now, const RelayLink& primary, wire::Heartbeat
     fill_telemetry(*beat.mutable_telemetry());
     if (beat.ByteSizeLong() < kRoomForVersionsUnder) {
       tally.versions.fill(*beat.mutable_telemetry(), kVersionsBytes);
-      beat.mutable_telemetry()->mutable_recordings()->Add(recordings_.begin(), recordings_.end());
+      *beat.mutable_telemetry()->mutable_recordings() = {recordings_.begin(), recordings_.end()};
     }
   }
 }
