@@ -7,6 +7,7 @@ does it is 77, and the last line says so. journal/host-witness.md gives the reas
 
 Usage: tools/witness.py [--cores COUNT] COMMAND...     The command gets two cores by default.
 """
+import bisect
 import contextlib
 import gc
 import math
@@ -22,10 +23,12 @@ from collections.abc import Callable, Iterator
 # Above Leash's 40, and the 50 that a test gives a robot's program. So neither can delay a timer.
 PRIORITY = 60
 PERIOD_S = 0.003
-RECORDED_S = 0.007
-STALL_S = 0.012  # A shorter one costs no tick.
-WINDOW_S, MOST_LOST_S = 2, 0.1
-MOST_LOST_SHARE = 0.005  # Of the whole trial.
+RECORDED_S = 0.002  # A few of these in a row cost a tick, as one long stall does.
+SUSPECT_S = 0.007  # A timer misses up to a period of each stall, and may miss one just beside it.
+STALL_S = 0.012  # A shorter one, alone, costs no tick.
+LONGEST_STALL_S = 0.03
+WINDOW_S, MOST_LOST_S = 2, 0.1  # To stalls of any length.
+MOST_LOST_SHARE = 0.005  # Of the whole trial, to those over STALL_S.
 HOGGED_S, LENT_S = 0.7, 0.06
 
 TRIALS = 3
@@ -79,28 +82,32 @@ class Record:
         return sorted((float(began), float(ended), int(core))
                       for core, began, ended in re.findall(rf"{kind} (.+) (.+) (.+)\n", text))
 
-    def stalls(self) -> list[Span]:
+    def stalls(self, over_s: float = STALL_S) -> list[Span]:
         """Once a real-time thread has hogged a core for a second, Linux lends it briefly to
         ordinary ones. That looks like a stall, but the hog may be Leash, so it is left out."""
-        late = [one for one in self.spans("late") if one[1] - one[0] > STALL_S]
+        late = self.spans("late")
         hogged = [(start, end, core) for start, end, core in self.spans("starved")
                   if end - start - _lost(late, core, start, end) > HOGGED_S]
         return [(began, ended, core) for began, ended, core in late
-                if ended - began > LENT_S or not any(
-                    where == core and abs(began - end) < 1.2 for _, end, where in hogged)]
+                if ended - began > over_s and (ended - began > LENT_S or not any(
+                    where == core and abs(began - end) < 1.2 for _, end, where in hogged))]
 
     def why_void(self, trial_s: float) -> str:
         """Empty if the trial counts."""
-        stalls = self.stalls()
-        for began, _, core in stalls:
-            if (lost := _lost(stalls, core, began, began + WINDOW_S)) > MOST_LOST_S:
+        every, stalls = self.stalls(0), self.stalls()
+        for first, (began, _, core) in enumerate(every):
+            window = every[first:bisect.bisect(every, (began + WINDOW_S,))]
+            if (lost := _lost(window, core, began, began + WINDOW_S)) > MOST_LOST_S:
                 return f"core {core} lost {lost * 1000:.0f} ms within {WINDOW_S} s"
+        for began, ended, core in stalls:
+            if ended - began > LONGEST_STALL_S:
+                return f"core {core} stalled for {(ended - began) * 1000:.0f} ms"
         for core in {core for _, _, core in stalls}:
             if (lost := _lost(stalls, core, 0, math.inf)) > MOST_LOST_SHARE * trial_s:
                 return f"core {core} lost {lost * 1000:.0f} ms in {trial_s:.1f} s"
         for start, end, _ in self.spans("delicate"):
-            for began, ended, core in stalls:
-                if began <= end and ended >= start:
+            for began, ended, core in every:
+                if ended - began > SUSPECT_S and began <= end and ended >= start:
                     return (f"core {core} stalled for {(ended - began) * 1000:.0f} ms at a "
                             "delicate moment")
         return "its own timers saw too many stalls" if self.spans("spoiled") else ""

@@ -39,12 +39,15 @@ class Stalls:
     def __init__(self):
         self.record = own_record()
 
+    def _suspects(self):
+        return [one for one in self.record.spans("late") if one[1] - one[0] > witness.SUSPECT_S]
+
     def any(self, start, end):
-        return any(began <= end and ended >= start for began, ended, _ in self.record.spans("late"))
+        return any(began <= end and ended >= start for began, ended, _ in self._suspects())
 
     def longest_calm(self, start, end):
         """The most seconds on end in which no core was held up."""
         longest = 0
-        for began, ended, _ in [*self.record.spans("late"), (end, end, 0)]:
+        for began, ended, _ in [*self._suspects(), (end, end, 0)]:
             longest, start = max(longest, min(began, end) - start), max(start, ended)
         return longest
