@@ -41,8 +41,7 @@ modes[4] = modes[5] = termios.B{baud}
 termios.tcsetattr(port, termios.TCSANOW, modes)
 os.set_blocking(port, False)
 make_base = lambda: leash.descriptor_base(port, {format})
-class controller:
-    recv = lambda size, lines=open(wire, "rb"): lines.readline()
+next_command = open(wire, "rb").readline
 """
 LATE_WORKER = """
 import multiprocessing, os, sys, threading, leash

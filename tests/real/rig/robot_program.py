@@ -11,6 +11,7 @@ import math
 import os
 import random
 import socket
+import struct
 import sys
 import threading
 import time
@@ -18,16 +19,20 @@ from pathlib import Path
 
 import leash
 
+SO_TIMESTAMP = 29
+CLOCK_REALTIME_COARSE = 5  # It is never ahead, and stepped_clock.c leaves it alone.
+
 name, number, task, setup = sys.argv[1], int(sys.argv[2]), sys.argv[3], sys.argv[4]
 events = open(f"{name}.events", "a", buffering=1)
 jpeg = (Path(__file__).parent / "frame.jpg").read_bytes()
 period, lag = 1 / 15, 0.0  # The camera's.
-x = y = yaw = v = w = valid_until = 0.0
+x = y = yaw = v = w = valid_until = unread_s = 0.0
 controller, port = socket.socketpair(type=socket.SOCK_DGRAM)
 
 
 def note(kind, *what):
-    events.write(json.dumps([kind, leash.now(), *what]) + "\n")
+    at = leash.now() - (unread_s if kind == "tick" else 0)
+    events.write(json.dumps([kind, at, *what]) + "\n")
 
 
 def make_base():
@@ -52,10 +57,20 @@ def started():
     """Runs before the first frame."""
 
 
+def next_command():
+    """It is noted at the time that it arrived, however late this thread comes to read it."""
+    global unread_s
+    controller.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+    command, [(_, _, stamp)], *_ = controller.recvmsg(256, socket.CMSG_SPACE(16))
+    seconds, us = struct.unpack("ll", stamp)
+    unread_s = max(0, time.clock_gettime(CLOCK_REALTIME_COARSE) - seconds - us / 1e6)
+    return command
+
+
 def turn_wheels():
     global x, y, yaw, v, w, valid_until
     while True:
-        v, w, valid_until_us, _ = map(float, controller.recv(256).split())
+        v, w, valid_until_us, _ = map(float, next_command().split())
         valid_until = valid_until_us / 1e6
         x, y, yaw = x + v * math.cos(yaw) * 0.02, y + v * math.sin(yaw) * 0.02, yaw + w * 0.02
         note("tick", v, w, x, y, yaw)
