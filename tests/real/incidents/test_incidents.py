@@ -13,8 +13,7 @@ from pathlib import Path
 import pytest
 from PIL import Image
 
-from rig import LEASH, ROOT, Kserve, now, run, slow, steady, wait_for
-from rig.stalls import needs_calm
+from rig import LEASH, ROOT, Kserve, run, slow, steady, wait_for
 
 # Two robots face each other, 3 m apart. A picture's grey and the state both count the frames.
 FACING = """
@@ -235,6 +234,15 @@ def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site
         time.sleep(0.05)
         return {"actions": steady(0.4, turn.get(inputs["prompt"][0].decode(), 0))}
 
+    def changes_task_within_a_row():
+        """By the wheels' own record. A lost tick leaves no frame with all ten steps confirmed."""
+        captured = robot.events("answer")[-1][3]
+        robot.do("robot.set_task('right')")
+        ticks = robot.drives(1).ticks(captured - 0.04, captured + 1.1)
+        times = [captured - 0.04, *(tick[0] for tick in ticks), captured + 1.1]
+        return (max(after - before for before, after in zip(times, times[1:])) < 0.03
+                and any(w < 0 for at, _, w, *_ in ticks if at < captured + 0.85))
+
     turn = {"left": 0.5, "right": -0.5}
     run("gcc", "-shared", "-fPIC", ROOT / "tests/real/rig/stepped_clock.c", "-o", "stepped.so",
         cwd=site.folder)
@@ -242,11 +250,14 @@ def test_training_rows_have_their_own_tasks_commands_though_the_clock_steps(site
     site.server(Kserve(policy).url, slots=2)
     robot = site.robot("left", prefix=["env", "LD_PRELOAD=./stepped.so", "STEP_FILE=step"],
                        log="keep_days = 1").drives(1)
-    with (site.folder / "step").open("r+b") as step:
-        step.write(struct.pack("q", -2 * 10**9))
-    robot.do("robot.set_task('right')")
-    needs_calm(now() - 1, now() + 1)  # A lost tick leaves no frame with all ten steps confirmed.
-    robot.drives(1).exit()
+    for steps in range(1, 9):
+        with (site.folder / "step").open("r+b") as step:
+            step.write(struct.pack("q", -2 * 10**9 * steps))
+        if changes_task_within_a_row():
+            break
+        robot.do("robot.set_task('left')")
+        robot.drives(1)
+    robot.exit()
     run(sys.executable, ROOT / "examples/training_table.py", "set", robot.log, "--steps", 10,
         "--leash", LEASH, cwd=site.folder)
     rows = list(map(json.loads, (site.folder / "set/table.jsonl").open()))
