@@ -272,7 +272,7 @@ def test_a_link_that_leaves_no_room_for_a_stall_is_named(site):
     robot = start(site, firmware, 0.5)
     assert says(robot, "a stall of under 12 ms can stop the robot; the link is too slow")
     firmware.down = firmware.up = at_once
-    assert says(robot, "answers quickly enough now")
+    assert firmware.wait_for(lambda: "answers quickly enough now" in robot.said(), 30)
     firmware.reaches(0.5)
 
 
