@@ -45,6 +45,11 @@ class Stalls:
     def any(self, start, end):
         return any(began <= end and ended >= start for began, ended, _ in self._suspects())
 
+    def may_have_cost(self, tick):
+        """Whether the cores were held up enough about that time, in one stall or in several."""
+        return sum(ended - began for began, ended, _ in self.record.spans("late")
+                   if began <= tick + 0.02 and ended >= tick - 0.02) > witness.SUSPECT_S
+
     def longest_calm(self, start, end):
         """The most seconds on end in which no core was held up."""
         longest = 0

@@ -1,10 +1,14 @@
 """What fails a trial however the host behaved: a crash, or a broken promise."""
 import contextlib
 import json
+import re
 import signal
+import time
+from datetime import datetime
 from pathlib import Path
 
-from .basics import CRASHES
+from .basics import CRASHES, now
+from .stalls import Stalls
 
 
 @contextlib.contextmanager
@@ -14,6 +18,18 @@ def promise():
         yield
     except AssertionError as failure:
         raise AssertionError(f"BROKEN PROMISE: {failure}") from failure
+
+
+def check_audit(robot):
+    """Its log breaks no promise, but for those missed ticks at which the witness saw a stall."""
+    audit = robot.site.leash("audit", "--json", robot.log)
+    if audit.returncode != 0:
+        report, shown = json.loads(audit.stdout), robot.site.leash("log", "show", robot.log).stdout
+        missed = re.findall(r"^(\S+ \S+) (\S+) .*computer froze", shown, re.M)
+        assert missed and report["broken_promises"] == report["missed_ticks"], report["findings"]
+        for when in missed:
+            at = datetime.fromisoformat("".join(when)).timestamp() - time.time() + now()
+            assert Stalls().may_have_cost(at), f"on a calm host: {report['findings']}"
 
 
 def faults_that_bind(site, test):

@@ -6,7 +6,7 @@ import pytest
 
 from rig import now, wait_for
 from rig.orders import Desk, kill, serve, stand
-from rig.verdicts import promise
+from rig.verdicts import check_audit, promise
 
 
 def reverses(desk, robot, metres=0.2):
@@ -56,7 +56,7 @@ def test_a_rescue_is_logged_under_the_persons_name_and_the_task_goes_on(site, op
     moment = site.leash("log", "at", robot.log, when).stdout
     assert "taken over by ana" in moment and "at a kerb" in moment and "model" not in moment
     assert site.leash("log", "verify", robot.log).returncode == 0
-    assert site.leash("audit", robot.log).returncode == 0
+    check_audit(robot)
 
 
 def test_holds_limits_and_stops_bind_a_person_and_rollouts_do_not(site, open_desk):

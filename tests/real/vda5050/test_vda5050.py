@@ -1,6 +1,5 @@
 """Robots under the master controller of vda-5050-lib, which also checks each of their messages."""
 import os
-import re
 import signal
 import socket
 
@@ -8,8 +7,8 @@ import pytest
 
 from rig import FRAME, ROOT, Kserve, free_port, isolate, now, run, slow, steady, wait_for
 from rig.ros import RosRobot
-from rig.stalls import Stalls
 from rig.vda5050 import PATIENCE_S, FleetManager, certify, line
+from rig.verdicts import check_audit
 
 
 def start(site, version="2.1.0", **keys):
@@ -254,7 +253,6 @@ def test_nor_does_a_child_that_was_forked_during_the_dial_hide_a_death(site):
 
 
 def test_no_corner_passes_an_edges_speed_and_the_log_still_explains_each_tick(site):
-    stalls, began = Stalls(), now()
     site.server(Kserve(slow(0.03, steady(0.3, 1.2))).url, slots=2)
     manager = FleetManager(site)
     robot = site.robot(task="", rest=manager.table())
@@ -266,9 +264,7 @@ def test_no_corner_passes_an_edges_speed_and_the_log_still_explains_each_tick(si
     assert 0.19 < max(abs(v) + abs(w) * 1.118 for _, v, w, *_ in robot.ticks()) < 0.201
     assert robot.exit() == 0
     assert "for an edge's maxSpeed" in site.leash("log", "show", robot.log).stdout
-    audit = site.leash("audit", robot.log)
-    broken = re.findall(r"(P\d) .*BROKEN", audit.stdout)
-    assert audit.returncode == 0 or (broken == ["P4"] and stalls.any(began, now())), audit.stdout
+    check_audit(robot)
 
 
 def test_the_manager_is_told_what_keeps_the_robot_still(site):
