@@ -3,6 +3,7 @@
 These tests write their stalls into the record, since real ones would hit the tests beside them.
 """
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -148,8 +149,11 @@ def test_pytest_judges_by_the_same_rules(tmp_path, monkeypatch):
         shutil.copy(ROOT / "tests/real" / name, tmp_path)
     (tmp_path / "rig").symlink_to(ROOT / "tests/real/rig")
     (tmp_path / "test_cases.py").write_text(CASES)
+    began = now()
     said = subprocess.run([sys.executable, "-B", "-m", "pytest", "-rfEps", "--tb=no"], cwd=tmp_path,
                           capture_output=True, text=True).stdout
+    if re.search(f"{VOID}.*(?<!core 0 lost 1000 ms within 2 s)$", said, re.M):
+        needs_calm(began, now())  # Its own witness met a stall that no case wrote.
     for line in ("PASSED test_cases.py::test_fails_only_when_void",
                  "FAILED test_cases.py::test_passes_only_when_void",
                  "FAILED test_cases.py::test_dies",
@@ -158,5 +162,7 @@ def test_pytest_judges_by_the_same_rules(tmp_path, monkeypatch):
                  "FAILED test_cases.py::test_breaks_a_promise",
                  "ERROR test_cases.py::test_its_program_crashes",
                  "ERROR test_cases.py::test_its_log_breaks_a_promise"):
-        assert line in said
-    assert said.count(NONE) == 1 and "1 skipped" in said
+        # A message that quoted the cases' crashes would make this failure bind.
+        if line not in said:
+            pytest.fail(f"it did not say {line}")
+    assert (said.count(NONE), said.count("1 skipped")) == (1, 1)
