@@ -10,6 +10,8 @@ lanes=()
 thorough='aarch64 ubuntu fuzz fresh-seeds'
 # These are left out while their inputs are as when they last passed. See tools/changed.
 remembered='clang-tidy guard-mutants spin'
+# The lines of a suite's log that tell of tests which passed or were skipped.
+of_no_failure='^ +Start +[0-9]+: |( Passed|\*Skipped) +[0-9.]+ sec$|\(Skipped\)$|^SKIPPED |: HOST STALLED '
 
 # step NAME COMMAND... prints its log if it fails. The status 77 skips it.
 step() {
@@ -18,7 +20,7 @@ step() {
   case $status in
     0) outcome=ok ;;
     77) outcome="skipped. $(tail -1 "$logs/${1#* }")" ;;
-    *) outcome=FAILED && grep -vE '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$' "$logs/${1#* }" ;;
+    *) outcome=FAILED && grep -avE "$of_no_failure" "$logs/${1#* }" ;;
   esac
   echo "$1: $outcome (from $began to $SECONDS s)" | tee -a build-checks/results
   ((status == 0 || status == 77))
@@ -124,14 +126,14 @@ other_checks() {
     grep -vxE "${elsewhere// /|}")
 }
 
-# Prints the first lines of each failure, since the log is long, and then each test with no verdict.
+# Says briefly why each step and test failed. This comes last, since CI keeps little but the log's end.
 repeat_failures() {
-  awk '/<testcase / { lines = 0; failed = /status="fail"/ }
-    failed && /Failure$|Sanitizer|runtime error/ { failed = 0; lines = 7 }
-    lines-- > 0 { print substr($0, 1, 200) }' $logs/*.xml
-  awk -F'"' '/<testcase .*status="fail"/ { print "FAILED in " FILENAME ": " $2 }' $logs/*.xml
-  grep -oP '<testcase classname="\K[^>]*><(failure|error) message=".{0,300}' $logs/real.xml |
-    sed 's/^/FAILED in tests\/real: /' || true
+  local name
+  sed -nE 's/^(check|compile) ([^:]*): FAILED .*/\2/p' build-checks/results | while read -r name; do
+    echo "The end of $logs/$name:"
+    tail -n 8 "$logs/$name" | cut -c -160 | sed 's/^/    /'
+  done
+  tools/failures.py $logs/*.xml
   grep -E ': FAILED ' build-checks/results || true
 }
 
@@ -161,13 +163,13 @@ remember_passes() {
 
 summary() {
   local tests failures skipped unjudged
-  repeat_failures
   unjudged=$(without_verdict)
   grep -rh -m1 'NO WITNESS' $logs | head -1 || true
   if [[ -n $unjudged ]]; then
-    echo "$unjudged"
+    tee $logs/no-verdict <<<"$unjudged" | sed -n "1,10p; 11s|.*|$logs/no-verdict names the rest.|p"
     echo "NO VERDICT on $(wc -l <<<"$unjudged") TESTS: THE HOST STALLED, SO THEY HAVE NOT PASSED."
   fi
+  repeat_failures
   tests=$(count '<testcase |^check .*: |^(lane|compile) .*: FAILED ')
   failures=$(count '<testcase [^>]*><(failure|error)|status="fail"|^(check|lane|compile) .*: FAILED ')
   skipped=$(count '<testcase [^>]*><skipped|status="(notrun|disabled)"|^check .*: skipped')
