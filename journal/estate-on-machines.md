@@ -99,3 +99,14 @@ A tenth of the estate ran first (seed 7301). The simulator gives 9.17 m and a fr
 **A wrong guess:** that a core which never sleeps would be spared the host's delay in waking it. Less time was taken, but in longer pieces, and 22,641 ticks were missed in place of 1,064.
 
 All of it cost 154 core-hours.
+
+## The second run: the question
+
+Since the first run, all hubs steer, refused frames pass to a second pod, and hubs greet a crowd faster. None of that has run at full size as real processes, and a tenth still fills 32 cores.
+
+1. On a new seed, does the real ride come closer to the simulator's, and where does the time go now?
+2. Do the promises hold when a zone is lost, and hubs, pods and robots fail during that loss?
+3. With twice the robots all starting at once, does the fleet still need 45 s to reach its pace?
+4. Does the audit, which now knows the room that a brake has, leave any skipped tick unexcused?
+
+The first run found the smallest cluster that answers: the calmest 135 of 176 machines of four cores. A few of eight cores audit the runs, and simulate the same scenarios and the whole region.
