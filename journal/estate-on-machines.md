@@ -2,6 +2,8 @@
 
 Area: figures. Status: current.
 
+The estate ran twice. The first run comes first here, and [the second](#the-second-run-the-answers) has the later build, and worse hosts.
+
 ## The question
 
 The estate has only been simulated, since a tenth of it fills 32 cores. Do its 7,980 robots, 45 hubs and 69 pods drive at least 90% as far as real processes? If not, is that Leash, the lab or the hosts?
@@ -110,3 +112,146 @@ Since the first run, all hubs steer, refused frames pass to a second pod, and hu
 4. Does the audit, which now knows the room that a brake has, leave any skipped tick unexcused?
 
 The first run found the smallest cluster that answers: the calmest 135 of 176 machines of four cores. A few of eight cores audit the runs, and simulate the same scenarios and the whole region.
+
+## The second run: the answers
+
+1. **The ride was worse, and the metres miss their aim:** 89% of the simulator's, against 90%. The hosts took up to 70% of single machines. The first run's build did no better on these machines.
+2. **The promises held** through every fault: P1, P2, P3 and P5 over 143 million commands in all. But real fleets kept only about 60% of their pace, and some robots stood throughout.
+3. **Twice the robots never started.** Nothing moved in 60 s. The first run's build did the same here.
+4. **One tick of 62,232 that were missed is not excused,** so that run broke P4. It is [traced below](#the-tick-that-was-not-excused).
+
+### The runs of 01848ebd
+
+The scenario is `bench/estate.py --times 20 --pod 8 --seed 88201`, for 40 s after 20. Each column is one run, and no run of this build is left out. The machines were as before, but lacked AVX-512.
+The first try had the calmest 135 of 176, with the very calmest for hubs and pods. That probe misled: under load, the hosts took over 30% from seven of those hubs' machines.
+So the later runs left out the eight machines that had lost most under load, and gave the best to the hubs: 62 for robots, 45 for hubs and 20 for pods.
+
+| | simulated | real, first try | real | faults, simulated | faults, real | machines cut off, real |
+| --- | --- | --- | --- | --- | --- | --- |
+| the hosts took, of robots', hubs' and pods' machines, % | | 4, 13, 6 | 9, 6, 4 | | 8, 8, 12 | 6, 6, 9 |
+| of the worst machine, % | | 70 | 68 | | 55 | 68 |
+| m per server-second; the limit is 11.2 | 9.19 | 6.39 | **8.14** | 7.71 | 5.61 | 6.17 |
+| time to drive what the limit drives in 40 s | 49 s | 70 s | 55 s | 58 s | 80 s | 73 s |
+| fresh share | 0.965 | 0.532 | 0.786 | 0.753 | 0.502 | 0.564 |
+| jolts a metre; stops in 100 m | 0.19; 1.7 | 2.8; 36 | 1.6; 21 | 1.3; 16 | 2.9; 60 | 2.9; 47 |
+| wait at p99, and the longest, s | 4.1, 9.3 | 23, 40 | 28, 40 | 8.1, 11 | 25, 40 | 24, 40 |
+| pace from the third second of the cut | | | | 66% | 62% | 59% |
+| GPUs busy | 91% | 79% | 91% | 77% | 70% | 71% |
+| moves between hubs | 59 | 25,548 | 5,580 | 10,293 | 19,719 | 15,717 |
+| the lab's packets that came over 5 ms late | | 9.5% | 6.9% | | 9.7% | 6.2% |
+| ticks missed; of those, not excused | 0 | 3,794; 0 | 18,116; **1** | 0 | 16,377; 0 | 3,219; 0 |
+
+A wait of 40 s means that some robot never made a metre. In the first run, 0.8% of the lab's packets were late and 240 ticks were missed, which shows how much worse these hosts were.
+
+- **Faults** are the scenario's, made with signals. Zone `za` is cut off from 30 to 50 s. Meanwhile three hubs of `zb`, two of them listed, are killed for 10 s, and one of `zc` is paused for 5 s. Sixteen GPUs lose power for 10 s, and ten robots for 3 s.
+- **Machines cut off** has no fault in its scenario. The network itself was partitioned for the same 20 s, around the machines of `za`'s 15 hubs and of 24 of the 69 pods. One more hub's machine was frozen for 5 s.
+
+In both, the fleet was back at its earlier pace within about 6 s of the cut's end.
+
+As a control, 7f75f6b3 ran the same seed for 30 s on the same 127 machines, which lost 9, 5 and 7%. From 20 to 30 s it drove 7.66 m for each server-second, and 01848ebd 8.10.
+So nothing shows that the product got worse. The hosts vary too much from run to run to show that it got better.
+
+### The second run's phases
+
+These are of the column *real*.
+
+| | half | 90% | 99% | the last |
+| --- | --- | --- | --- | --- |
+| real: the first plan after all start at once, of 5,207 robots that began on a trip | 5.2 s | 8.6 s | 11.9 s | 43 s |
+| the same in the first try | 24 s | 28 s | 34 s | 43 s |
+| simulated: the same | 3.3 s | 6.8 s | 8.3 s | 9.6 s |
+| real: a place's fresh share, best first | 0.855 | 0.678 | | 0 |
+| simulated: the same | 0.969 | 0.940 | | 0.75 |
+
+| plans that drove, p50 / p99 in ms | simulated | real |
+| --- | --- | --- |
+| capture to model | 98 / 173 | 111 / 220 |
+| in the model | 87 / 104 | 86 / 106 |
+| model to hub | 0 / 10 | 3 / 19 |
+| hub to motor | 38 / 63 | 40 / 122 |
+| **age at the first tick** | **229 / 319** | **245 / 408** |
+
+| machines, % of their cores | user | kernel, with sending | disk | idle | taken by the host | Leash's nodes | the lab | tunnels and the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 62 of robots | 14 | 23 | 0 | 53 | 9 | 14 | 16 | 6 |
+| 45 of hubs | 14 | 34 | 0 | 44 | 6 | 12 | 20 | 16 |
+| 20 of pods | 13 | 21 | 0 | 60 | 4 | 14 | 7 | 13 |
+
+Idle time is waiting for the next frame, tick or answer. The busiest hub used 57% of a core. The GPUs are the bottleneck, and the run is within 1.4 times their limit.
+
+### Why the last were last: starved hubs keep their robots
+
+Each robot is counted with the hub that sent most of its plans. Cells are fresh shares, with the number of robots.
+
+| the host took, of the robot's machine | of its hub's: under 3% | 3 to 9% | 10 to 29% | 30% or more |
+| --- | --- | --- | --- | --- |
+| under 3% | 0.87 (1,534) | 0.83 (546) | 0.67 (299) | 0.25 (59) |
+| 3 to 9% | 0.84 (2,176) | 0.83 (560) | 0.81 (208) | 0.31 (140) |
+| 10 to 29% | 0.79 (1,311) | 0.81 (426) | 0.74 (203) | 0.31 (113) |
+| 30% or more | 0.61 (291) | 0.74 (64) | 0.47 (17) | 0.15 (13) |
+
+Three hubs lost 31, 46 and 68% of their machines, and their robots had 0.45, 0.25 and 0.11. Both runs with faults had such hubs too. **The hosts are the cause, but the tail is Leash's:** most hubs beside them were well, and the robots stayed.
+Three robots' logs were read. Each had joined a starved hub, and then stayed to the end. One left a far zone that gave it plans, went home to such a hub at 7.6 s, and had no plan for the remaining 52 s.
+
+The simulator shows the same with no lab in the way. In a small estate, one hub of six was made slower from 8 s, and the fleet measured from 14 to 26 s, on seed 5.
+
+| that hub | is well | dies | 30 times slower | 40 | 50 | 65 | 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the fleet's fresh share | 0.974 | 0.970 | 0.902 | 0.912 | 0.899 | 0.932 | 0.958 |
+| robot-seconds on trips at that hub | 196 | | 169 | 122 | 104 | 56 | 12 |
+
+So a hub that only just answers costs more than a dead one. Pausing it for 14 ms of each 20 cost almost nothing (0.968), so the likely harm is lost work rather than delay. Which rule keeps the robots there was not traced, and nothing was changed.
+`tests/known-bugs/relay/starved-hub-keeps-robots.py` shows it.
+
+Robots with a calm machine and a calm hub still had only 0.87. Their plans crossed tunnels, and pods whose machines lost up to 31%. The run does not separate those from Leash.
+
+### Twice the robots: the start collapses
+
+`--times 40 --gpus 540` has 15,960 robots and 84 hubs, on the same 45 machines. All boot together.
+
+| | first plans: half, and the last | m per server-second | fresh share | longest wait |
+| --- | --- | --- | --- | --- |
+| simulated | 5.7 s, 12 s | 10.4 | 0.428 | 16 s |
+| real, 01848ebd | none in 60 s | 0 | 0 | |
+| real, 7f75f6b3, on these machines | none in 45 s | 0 | 0 | |
+
+No promise broke. The hosts took 5 to 8%. The hubs' machines were 57% busy and the robots' 71%, while the pods idled. The hubs' machines dropped 1.9 million packets in 38 s, and a quarter of the lab's packets came late.
+Robots warned 147,000 times that no relay answered. Hubs and pods warned that they could not reach hubs either.
+
+The likely cause is a loop. A dial that is not answered in time is dropped and made again, so a hub's work on it is wasted, and only hubs of no known zone are dialled ever more seldom. A hub also serves no customer until it has heard another hub, through the same crowd.
+That was not proved, and the lab's carriers and the tunnels took more of these machines than the hubs did. The simulator does not show it.
+
+**A wrong guess:** that the two changes since the first run had caused it. One eased the limit on handshakes, and one dials listed hubs again sooner. The control has neither. So easing the limit was no cure, and whether it helps is not known.
+
+The target's size is near the same edge. In the first try nothing moved for 20 s, while a listed hub's machine dropped 62,000 packets. The fleet then recovered by itself.
+Not tried: backing off from every hub that does not answer, greeting hubs and pods before robots, and booting the robots in groups.
+
+### The tick that was not excused
+
+A robot that shared a process was in a brake, and its tick 2604 had left 8 ms late, at 52.350 s. A full step must follow the last by 20 ms, so tick 2605 could leave only from 52.370 s until its end at 52.382 s.
+The bare timers were late by 6.6 ms from 52.370 s, and by 6.6 ms again from 52.377 s. **None of that machine's 128 robots sent a command from 52.370 to 52.381 s,** where about 70 would be usual. The host took a third of that machine over the run.
+
+So the machine stalled for the whole of the time that was left, in two pieces, and the audit excuses a tick only beside one stall of 8 ms. That is the known issue `bases/stall-under-a-period-costs-ticks`. The base's watchdog finished the stop.
+The audit of ad42d7b8 still calls it a breach, and adds that it fell amid short stalls.
+
+### The simulations at full size
+
+All are of 01848ebd, on seeds that nothing was tuned on. No promise broke. Bold figures miss.
+
+| | seed | m per server-second | fresh share | that of places, at the 5th percentile | jolts a metre | stops in 100 m | longest wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the estate's target | | 8.95 | 0.96 | 0.92 | 0.2 | 2.5 | 8 |
+| the estate | 88201 | 9.19 | 0.965 | 0.925 | 0.19 | 1.7 | **9.3** |
+| | 88202 | 9.19 | 0.965 | 0.925 | 0.19 | 1.7 | **8.6** |
+| | 88203 | 9.10 | 0.963 | 0.923 | 0.19 | 1.8 | **11.5** |
+| with only the zone cut off | 88201 | 7.87 | 0.770 | 0.659 | 1.2 | 14 | 10.3 |
+| on 270 GPUs | 88201 | 10.2 | 0.423 | 0.322 | 3.1 | 36 | 18 |
+| the region's target | | | 0.975 | | | | 6 |
+| `bench/region.py --pod 10`, on 600 GPUs, for 60 s | 88201 | 10.0 | 0.982 | 0.979 | 0.11 | 0.84 | 5.5 |
+| | 88202 | 9.91 | 0.982 | 0.980 | 0.11 | 0.85 | 5.3 |
+| | 88203 | 10.0 | 0.981 | 0.978 | 0.11 | 0.90 | 5.2 |
+
+On each seed, one place of 2,020 passed the estate's 8 s: twice the same cell of 25 robots, and once a shop of two. The lost zone kept **69%** of its pace, against an aim of 80%. Half the GPUs did not run as real processes this time.
+An estate took 5 to 8 minutes on eight cores, and a region 21 minutes on two.
+
+All of the second run cost 195 core-hours.
