@@ -155,7 +155,7 @@ Result<bool> Clipper::write_some(Instant now, WallTime wall, bool ending) {
     add_frames(date, blocks, ordered_bytes);
   }
   const bool has_all = now - kLastFrameComesWithin > std::max(until_, last_ordered_);
-  const bool is_over = is_aged || (!owes_a_frame() && (ending || has_all));
+  const bool is_over = is_aged || (next_owed() == held_.end() && (ending || has_all));
   if (blocks.empty() && (!file_ || !is_over)) {
     std::ignore = shelf_.leave_room();
     return false;
@@ -188,9 +188,9 @@ Result<> Clipper::write(Instant now, WallTime wall, const std::string& blocks,
 }
 
 void Clipper::add_frames(WallTime date, std::string& blocks, std::size_t& ordered_bytes) {
-  while (blocks.size() < kSyncBytes && owes_a_frame()) {
+  while (blocks.size() < kSyncBytes) {
     const auto next = next_owed();
-    if (is_of_another_clock(next->shot.image, date)) return;
+    if (next == held_.end() || is_of_another_clock(next->shot.image, date)) return;
     const bool is_ordered = next->is_ordered;
     Shot shot = take(next);
     const std::uint64_t goal = shot.image.goal_digest();
@@ -208,10 +208,6 @@ std::deque<Clipper::Held>::iterator Clipper::next_owed() {
 
 bool Clipper::is_owed(const Held& one) const {
   return one.is_ordered || one.shot.captured <= until_;
-}
-
-bool Clipper::owes_a_frame() const {
-  return std::ranges::any_of(held_, std::bind_front(&Clipper::is_owed, this));
 }
 
 bool Clipper::owes_a_whole_write() const {

@@ -88,7 +88,6 @@ class Clipper {
   bool charge_to_recordings(const Shot& shot, std::size_t goal_bytes);
   void note(WallTime wall, const std::string& robot, const std::string& what, bool is_recording);
   [[nodiscard]] bool is_owed(const Held& one) const;
-  [[nodiscard]] bool owes_a_frame() const;
   [[nodiscard]] bool owes_a_whole_write() const;
   Shot take(const std::deque<Held>::iterator& one);
   void forget_before(Instant captured);

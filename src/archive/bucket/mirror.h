@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <span>
 #include <thread>
 
 #include "archive/bucket/shelf.h"
@@ -75,6 +76,8 @@ class Mirror {
   Result<> send_lacking(Folder& folder, const Listing& there);
 
   Result<std::vector<io::FileInfo>> find_lost(Folder& folder, const Listing& there);
+  Result<> begin_restore(Folder& folder, io::Disk& disk, std::span<const io::FileInfo> lost);
+  static Result<> end_restore(Folder& folder, io::Disk& disk, bool has_log);
   Result<> restore(Folder& folder, const io::FileInfo& file);
   Result<std::unique_ptr<io::Disk>> make(const Folder& folder);
   Result<> mark_unknown(const Folder& folder);

@@ -32,6 +32,12 @@ bool is_among(const Sizes& files, const io::FileInfo& file) {
                      [&](const auto& other) { return other.second == file.bytes; });
 }
 
+bool lists_all_of(const log::Manifest& own, const log::Manifest& other) {
+  return std::ranges::all_of(other.entries(), [&](const auto& entry) {
+    return own.lists({"", entry.first, entry.boot}) && own.lists({"", entry.last, entry.boot});
+  });
+}
+
 // Leaves the segments that follow a held one of their boot, and those boots' clips. A backup has
 // such holes once its robot has sent the newest.
 void keep_only_holes(std::vector<io::FileInfo>& lost, const std::vector<io::FileInfo>& held) {
@@ -164,9 +170,7 @@ Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listin
   if (there.files.empty() && !has(folder, ".")) return lost;
   const std::unique_ptr<io::Disk> disk = TRY(make(folder));
   const log::Manifest own = TRY(log::Manifest::read(*disk));
-  const bool lists_more = std::ranges::any_of(manifest.entries(), [&](const auto& entry) {
-    return !own.lists({"", entry.first, entry.boot}) || !own.lists({"", entry.last, entry.boot});
-  });
+  const bool lists_more = !lists_all_of(own, manifest);
   const std::vector<io::FileInfo> files = TRY(disk->list());
   std::ranges::copy_if(there.files, std::back_inserter(lost),
                        [held = sizes_of(files)](const auto& one) { return !is_among(held, one); });
@@ -180,21 +184,30 @@ Result<std::vector<io::FileInfo>> Mirror::find_lost(Folder& folder, const Listin
                     std::exchange(lost, {}).size(), folder.name, kRestoredName));
   }
   if (is_whole) return lost;
-
-  if (lost.empty() && !lists_more) {
-    if (!folder.was_restored && has_log) {
-      TRY(disk->create(kRestoredName));
-      folder.was_restored = true;
-    }
-    return disk->remove(log::kRestoringName).map([&] { return lost; });
-  }
-  if (coming_back(folder).empty())
-    warn_(fmt::format("restores {} files of /{} from the bucket", lost.size(), folder.name));
-  TRY(store(*disk, log::kRestoringName, list_as_coming_back(lost)));
-  sweep_soon(folder.name);
+  if (lost.empty() && !lists_more)
+    return end_restore(folder, *disk, has_log).map([&] { return lost; });
+  TRY(begin_restore(folder, *disk, lost));
   for (const log::Manifest::Entry& entry : own.entries()) manifest.add(entry);
   if (lists_more) TRY(manifest.write(*disk));
   return lost;
+}
+
+// With `writing` held.
+Result<> Mirror::begin_restore(Folder& folder, io::Disk& disk, std::span<const io::FileInfo> lost) {
+  if (read_coming_back(disk).empty())
+    warn_(fmt::format("restores {} files of /{} from the bucket", lost.size(), folder.name));
+  TRY(store(disk, log::kRestoringName, list_as_coming_back(lost)));
+  sweep_soon(folder.name);
+  return {};
+}
+
+// With `writing` held.
+Result<> Mirror::end_restore(Folder& folder, io::Disk& disk, bool has_log) {
+  if (!folder.was_restored && has_log) {
+    TRY(disk.create(kRestoredName));
+    folder.was_restored = true;
+  }
+  return disk.remove(log::kRestoringName);
 }
 
 Result<> Mirror::restore(Folder& folder, const io::FileInfo& file) {
