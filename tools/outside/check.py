@@ -26,6 +26,7 @@ As real processes, each fleet on cores of its own:
   history   two sites, with keepers, ROS, VDA 5050, batches, two radios and an archive, under
             random orders and faults
   estate    three zones of hubs and pods, with customers, desks and revocations, likewise
+  bucket    that estate, with recordings, and an archive whose disk and object store fail
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
   drawn-run the first tenth of the drawn fleets
@@ -42,6 +43,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from bucket import check_bucket
 from commands import check_commands
 from cores import Job, Result, cores_for, run_jobs
 from deployed import check_deployed, check_upgrade
@@ -79,8 +81,9 @@ DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
 DRAWN = ("drawn", "mixed", "stalled", "placed", "pooled")
 SIMULATED = ("doctored", "commands", "released", "sim", "tenth", *DRAWN)
 REAL = ("run", "tenth-run", "deployed", "upgrade", "field", "orders", "python", "models", "loads",
-        "served", "batched", "history", "estate", *(f"{kind}-run" for kind in DRAWN))
-HISTORIES = dict(history=check_history, estate=check_estate)
+        "served", "batched", "history", "estate", "bucket",
+        *(f"{kind}-run" for kind in DRAWN))
+HISTORIES = dict(history=check_history, estate=check_estate, bucket=check_bucket)
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")

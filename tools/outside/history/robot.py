@@ -1,8 +1,9 @@
 """A robot on a keeper. A frame's x is its time, in seconds since BEGAN_US. Its y is INDEX / 100.
 
-  robot.py CONFIG BEGAN_US INDEX [vda]
+  robot.py CONFIG BEGAN_US INDEX [vda | large]
 
-A picture's comment has the same two numbers. It prints its restraints whenever they change.
+A picture's comment has the same two numbers. A large one has a second comment, of 5 kB. It prints
+its restraints whenever they change.
 
 A fleet manager's robot drives along a line 100 m further north. Its x is how far the keeper says
 that the wheels have rolled, and the frame's time takes the speed's place.
@@ -30,6 +31,7 @@ with leash.Robot(sys.argv[1], leash.keeper_base()) as robot:
         if bound != (bound := robot.restraints()):
             print("restraints", round(leash.now() * 1e6), json.dumps(bound), flush=True)
         comment = b"\xff\xfe\x00\x12" + f"{index:3} {captured - began:12.6f}".encode()
+        comment += (b"\xff\xfe\x13\x8a" + b"x" * 5000) * ("large" in sys.argv[4:])
         robot.add_frame(captured, take_picture()[:2] + comment + take_picture()[2:],
                         [rolled, 100 + index / 100, 0, captured - began, 0] if managed else
                         [captured - began, index / 100, 0, 0, 0])
