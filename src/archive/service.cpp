@@ -29,6 +29,7 @@ constexpr std::size_t kOtherDescriptors = 64;
 constexpr std::size_t kBucketsDescriptors = 4 * (Mirror::kCallers + Mirror::kSweepers + 1);
 // They mostly wait for syncs, of which a disk does many at once.
 constexpr std::size_t kDiskThreads = 64;
+constexpr int kCallersAtOnce = 64;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
 // An archive that has just started has yet to hear a relay. A robot that it refused for that would
@@ -110,7 +111,8 @@ class Service::Sessions {
           [this](const std::string& what) { loop_.post([this, what] { warn(what); }); });
     }
     retention::fit_tunnels(acceptor_.native_handle());
-    io::accept_each(acceptor_, [this](io::tcp::socket socket) { greet(std::move(socket)); });
+    acceptor_.non_blocking(true);
+    io::accept_each(acceptor_, [this](io::tcp::socket first) { greet_all(std::move(first)); });
     return acceptor_.local_endpoint().port();
   } catch (const boost::system::system_error& error) {
     return fail("cannot listen on {}: {}", config_.listen, error.code().message());
@@ -127,6 +129,16 @@ class Service::Sessions {
                                                          (mirror_ ? kBucketsDescriptors : 0));
     return std::clamp<std::size_t>((descriptors_ - taken) / kDescriptorsOfASession, 1,
                                    config_.most_sessions);
+  }
+
+  // With one caller for each round of a busy loop, the others would time out.
+  void greet_all(io::tcp::socket socket) {
+    boost::system::error_code no_more;
+    for (int greeted = 1; !no_more; ++greeted) {
+      greet(std::move(socket));
+      if (greeted == kCallersAtOnce) return;
+      socket = acceptor_.accept(no_more);
+    }
   }
 
   void greet(io::tcp::socket socket) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -249,6 +250,28 @@ TEST_F(Archive, ServesRobotsWhileIdleConnectionsFillIt) {
   }
   EXPECT_EQ(run(key), "done");
   for (const int fd : idle) close(fd);
+}
+
+TEST_F(Archive, CallersWhoWaitAreGreetedInAFewRoundsOfABusyLoop) {
+  config.most_sessions = 1;
+  service.emplace(loop, config, anyone, [](const std::string&) {});
+  address = fmt::format("127.0.0.1:{}", service->start().value());
+  const io::SocketAddress to = io::to_socket_address(io::parse_address(address).value());
+  std::vector<int> callers(40);
+  for (int& fd : callers) {
+    fd = socket(AF_INET, SOCK_STREAM, 0);
+    ASSERT_EQ(connect(fd, &to.any, sizeof to), 0);
+  }
+  // Each that is greeted takes the place of the one before.
+  pollfd last_but_one{.fd = callers.end()[-2], .events = POLLIN};
+  int rounds = 0;
+  std::function<void()> work = [&] {
+    ++rounds < 20 && poll(&last_but_one, 1, 200) == 0 ? loop.post(work) : loop.stop();
+  };
+  loop.post(work);
+  loop.run();
+  EXPECT_EQ(poll(&last_but_one, 1, 10'000), 1);
+  for (const int fd : callers) close(fd);
 }
 
 TEST_F(Archive, WhileItIsCrowdedARobotSendsOnlyItsNewestRecords) {
