@@ -107,5 +107,33 @@ TEST(SmallPools, ARelayWhoseRobotsStartLateGetsOneOfTwoSlots) {
   }
 }
 
+// Of the metres that single calls give those robots, the share that batches of up to 16 give.
+double share_with_batches(std::string_view robots, int servers, int median_ms) {
+  const auto metres = [&](int batch) {
+    double sum = 0;
+    for (int seed = 1; seed <= 6; ++seed) {
+      sum += Simulated(fmt::format(R"(
+        seed = {}
+        warmup_s = 12
+        duration_s = 30
+        relays.count = 1
+        robots = [{}]
+        servers = [{{count = {}, median_ms = {}, batch = {}, batch_cost = 0.26}}])",
+                                   seed, robots, servers, median_ms, batch))
+                 .report.metres;
+    }
+    return sum;
+  };
+  return metres(16) / metres(1);
+}
+
+TEST(MixedFleets, GetNoBatchesThatSuitOnlyTheirLongLeases) {
+  EXPECT_GT(share_with_batches(R"(
+    {name = "short", count = 5, frame_kb = 4, limits.expire_after_ms = 500},
+    {name = "long", count = 5, frame_kb = 4, limits.expire_after_ms = 1500})",
+                               4, 170),
+            0.96);
+}
+
 }  // namespace
 }  // namespace leash::sim
