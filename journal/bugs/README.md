@@ -895,7 +895,6 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [Older reports of robots that starved](old-pacing-faults.md) | open |
 | [Robots pinned to a few slots drive a quarter slower than the rest](pinned-robots-lag.md) | open |
 | [Robots whose limits the model exceeds cost a small pool a tenth of its metres](unsuited-robots-cost-a-small-pool.md) | open |
-| [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | open |
 | [A first turn ended short of its metre, and the wait doubled](first-metre-miscounted-on-long-plans.md) | partly fixed |
 | [A pool that batches stays slow after a slow spell](batching-pool-stays-slow.md) | fixed |
 | [A priority of 1e-50 got the key's whole weight](tiny-priority.md) | fixed |
@@ -907,6 +906,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 | [One robot whose frames hang the model takes every slot](one-hanging-robot-takes-every-slot.md) | fixed |
 | [Robots that could not soon make a metre kept a short pool](slow-limit-holds-the-pool.md) | fixed |
 | [Robots that only turn, and slowly, keep a short pool from the others](slow-turners-hog-the-pool.md) | fixed |
+| [The last robot's first turn comes later than it did](last-first-turn-comes-late.md) | fixed |
 | [With plans shorter than the expiry, a robot stopped after every plan](plan-shorter-than-expiry.md) | fixed |
 | [With two steering relays, robots took turns while most slots idled](split-site-lends-by-weight.md) | fixed |
 

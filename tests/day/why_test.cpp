@@ -9,7 +9,7 @@ namespace {
 using testing::ContainsRegex;
 
 // The gentle robot's first turn is the last in line, and no answer comes before that.
-void expect_causes(int gentles_second) {
+TEST(WhyDidItStop, TheRobotsLogHasTheRelaysCause) {
   const test::Folder folder;
   const std::string scenario = folder.write("fleet.toml", R"(
     warmup_s = 0
@@ -24,21 +24,16 @@ void expect_causes(int gentles_second) {
   const std::string run = folder / "run";
   ASSERT_THAT(test::run(fmt::format("sim {} --out {}", scenario, run)),
               testing::EndsWith("exit 0"));
-  const auto at = [&](const std::string& robot, int second = 35) {
-    return test::run(fmt::format("log at {}/logs/{}/0 00:00:{}Z", run, robot, second));
+  const auto at = [&](const std::string& robot) {
+    return test::run(fmt::format("log at {}/logs/{}/0 00:00:35Z", run, robot));
   };
-  EXPECT_THAT(at("gentle:0", gentles_second),
-              ContainsRegex("hindrance +the model's answers are outside"));
+  EXPECT_THAT(at("gentle:0"), ContainsRegex("hindrance +the model's answers are outside"));
   EXPECT_THAT(at("late:0"), ContainsRegex("hindrance +no server can answer this robot's frames"));
   EXPECT_THAT(at("pinned:0"), ContainsRegex("hindrance +the relay has no server"));
   std::string crowd;
   for (int robot = 0; robot < 30; ++robot) crowd += at(fmt::format("crowd:{}", robot));
   EXPECT_THAT(crowd, ContainsRegex("plan came: it is not this robot's turn"));
 }
-
-TEST(WhyDidItStop, TheRobotsLogHasTheRelaysCause) { expect_causes(39); }
-
-TEST(WhyDidItStop, DISABLED_TheLastRobotInLineKnowsItsCauseBy35Seconds) { expect_causes(35); }
 
 }  // namespace
 }  // namespace leash
