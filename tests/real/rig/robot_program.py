@@ -6,9 +6,10 @@ SETUP is Python that runs before the robot is made. It may change any name below
 `make_base()`, `camera(captured)`, `odometry()` or `started()` anew. Each line of standard input is
 Python in a JSON string, and is answered with its value. What happens is written to NAME.events.
 """
+import ctypes
 import json
 import math
-import os
+import os  # noqa: F401 (for SETUP)
 import random
 import socket
 import struct
@@ -115,4 +116,4 @@ for line in sys.stdin:
         reply = {"error": repr(error)}
     print(json.dumps(reply, default=str), flush=True)
 robot.close()
-os._exit(0)
+ctypes.PyDLL(None).exit(0)  # It waits for the robot's last words, but for no thread of Python.
