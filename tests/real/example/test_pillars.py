@@ -6,6 +6,9 @@ import sys
 
 from rig import BUILD, LEASH, ROOT, free_port
 from rig import run as run_well
+from rig.basics import HostStalled
+from rig.stalls import Stalls
+from rig.verdicts import missed_ticks
 
 EXAMPLE = ROOT / "examples/pillars"
 
@@ -37,6 +40,10 @@ def test_a_net_that_is_retrained_from_one_rescue_needs_no_other(make_site):
         return next(csv.DictReader((site.folder / name / "tasks.csv").open()))
 
     assert drive("before").items() >= {"outcome": "done", "persons": '["operator"]'}.items()
+    shown = site.leash("log", "show", "out/150ms/site/robot-1-log").stdout
+    rescue = re.search("(?s)taken over by.*no operator's order binds it", shown)[0]
+    if any(map(Stalls().may_have_cost, missed_ticks(rescue))):
+        raise HostStalled("a stall cost the rescue a tick, so the table lacks 2 s of the lesson")
     assert drive("after", "--learn", "before").items() >= {
         "outcome": "done", "persons": "[]"}.items()
 

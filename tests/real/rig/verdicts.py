@@ -20,16 +20,20 @@ def promise():
         raise AssertionError(f"BROKEN PROMISE: {failure}") from failure
 
 
+def missed_ticks(shown):
+    """The time of each run of them in the output of `leash log show`, by now()'s clock."""
+    return [datetime.fromisoformat("".join(when)).timestamp() - time.time() + now()
+            for when in re.findall(r"^(\S+ \S+) (\S+) .*computer froze", shown, re.M)]
+
+
 def check_audit(robot):
     """Its log breaks no promise, but for those missed ticks at which the witness saw a stall."""
     audit = robot.site.leash("audit", "--json", robot.log)
     if audit.returncode != 0:
-        report, shown = json.loads(audit.stdout), robot.site.leash("log", "show", robot.log).stdout
-        missed = re.findall(r"^(\S+ \S+) (\S+) .*computer froze", shown, re.M)
+        report = json.loads(audit.stdout)
+        missed = missed_ticks(robot.site.leash("log", "show", robot.log).stdout)
         assert missed and report["broken_promises"] == report["missed_ticks"], report["findings"]
-        for when in missed:
-            at = datetime.fromisoformat("".join(when)).timestamp() - time.time() + now()
-            assert Stalls().may_have_cost(at), f"on a calm host: {report['findings']}"
+        assert all(map(Stalls().may_have_cost, missed)), f"on a calm host: {report['findings']}"
 
 
 def faults_that_bind(site, test):
