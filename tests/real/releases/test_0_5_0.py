@@ -133,7 +133,7 @@ def test_a_robot_keeps_its_orders_restraints_fault_and_pin_and_then_drives(site)
         return all(text in standing for text in texts)
     texts = "wet floor", "fire drill", "a hold from the robot's own", "0.3 m/s", "base's fault"
     assert wait_for(lambda: stands_for(*texts), 20), robot.do("robot.restraints()")
-    assert 'a pin to "nav/1" stands' in robot.said()
+    assert wait_for(lambda: 'a pin to "nav/1" stands' in robot.said(), 20), robot.said()
 
     for name in "relay-a", "relay-b":
         start_relay(site, name)
