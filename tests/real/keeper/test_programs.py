@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from rig import FRAME, Kserve, free_port, need, now, run, slow, steady, wait_for
+from rig.basics import HostStalled
 from rig.stalls import Stalls
 
 # A pty stands for a USB adapter. Linux counts only the bytes that have yet to reach its buffer.
@@ -76,17 +77,19 @@ class Controller:
 
 def trials_that_cost_a_tick(site, controller, trigger, wanted):
     """Only a trial in which the host was seen to stall is left out."""
-    stalls, costs, end = Stalls(), [], now() + 45
+    stalls, costs, made, end = Stalls(), [], 0, now() + 45
     while len(costs) < wanted and now() < end:
         need(wait_for(lambda: controller.commands[-1][0] > 0.7, 30), "the robot did not drive")
         began = now()
         trigger()
-        ended = now()
+        ended, made = now(), made + 1
         need(wait_for(lambda: controller.commands[-1][1] > ended + 0.2, 30), "commands ceased")
         ticks = sum(began < accept_by <= ended + 0.04 for _, accept_by in controller.commands)
         if not stalls.any(began - 0.04, ended + 0.04):
             costs.append(ticks < (ended + 0.04 - began) // 0.02)
-    need(len(costs) >= 3, "the host stalled throughout")
+    if len(costs) < 3 <= made:
+        raise HostStalled(f"the host stalled in {made - len(costs)} of {made} trials")
+    need(len(costs) >= 3, "there was time for too few trials")
     return sum(costs)
 
 
