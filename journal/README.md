@@ -202,6 +202,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [Lending slots](lending.md) | current, but spreading robots by hash is replaced by [cells.md](cells.md) |
 | [Pods: forming batches at the GPUs](pods.md) | current |
 | [Where the estate's ride is lost](estate-ride.md) | current, with [estate-scale.md](estate-scale.md) |
+| [Why one drawn fleet in a hundred still fails](search-failures.md) | current |
 | [Why the whole estate rode worse than a twentieth of it](estate-scale.md) | current |
 | [Cadence and lanes](lanes.md) | replaced by [counting.md](counting.md) |
 | [Renewing long leases](renewals.md) | replaced by [counting.md](counting.md) |

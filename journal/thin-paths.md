@@ -62,7 +62,7 @@ These are means of seeds 9401 to 9404, which nothing was tuned on. Fleets 21, 42
 | a line that is down for 100 ms in each 500 | **116 m** | 80% of 151 |
 | their one GPU restarts | **140 m** | 80% of about 185 |
 
-The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, or 10 in 1,000, where the target is 4.** These were not traced.
+The search ran 1,400 seeds from 9500001, which make 3,587 trials. **35 failed, or 10 in 1,000, where the target is 4.** [Another entry](search-failures.md) traces them.
 `leash sim --replay SEED --property NAME --out DIR` plays one.
 
 | property | failed | seeds |
