@@ -229,6 +229,11 @@ def test_the_error_of_a_lone_gpus_batch_quotes_no_customer_to_another(make_site)
             robot = estate.robot(f"{customer}/{name}", hubs=[0]).drives()
             if customer == "c2":
                 robot.do("robot.set_task('a secret errand')")
-    need(wait_for(lambda: sum(mixed) > 40, 60), "the customers' frames shared no calls")
-    failing = True
-    need(wait_for(tells_of_a_batch, 40), "no failed batch reached c1's status")
+    # The server soon ceases to batch, and a lone row's error can replace the batch's unseen.
+    for _ in range(3):
+        failing, was = False, sum(mixed)
+        need(wait_for(lambda: sum(mixed) > was + 40, 60), "the customers' frames shared no calls")
+        failing = True
+        if has_told := wait_for(tells_of_a_batch, 40):
+            break
+    need(has_told, "no failed batch reached c1's status")
