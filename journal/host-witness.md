@@ -35,7 +35,7 @@ under the sanitizer or the emulator.
 - **The cost is bounded** by three trials, by four minutes for a test, and by `LEASH_RETRY_UNTIL` for the run. Between trials it waits up to 5 s for
   one calm second, or a short test would spend all three in one bad spell.
 
-## The rule
+## The first rule
 
 Each test of `tests/real` ran once in each setting, 14 at once on four cores, beside compilers. Each rule was then applied to the recorded stalls.
 A *false failure* is one that the rule would have let stand.
@@ -70,8 +70,41 @@ Under stalls of 10% to 35%, over 400 C++ trials and about 150 in Python were voi
 - **DDS calls at every port of its domain.** The domains of `tests/ros` cover ports 7,650 to 32,650, where the sites had theirs. Once both suites ran together, a test's
   controller fell silent, as it does on a datagram that is no command. Sites now use ports from 61,000.
 
+## Stalls that the rule let through
+
+A run of CI on a stalling host failed three tests of `tests/real` in trials that counted. Their folders were kept.
+
+| test | what the records show | mend |
+| --- | --- | --- |
+| a keeper's slow link | Round trips of 9 to 60 ms on an undelayed line, and 317 late commands in 31 s | Short stalls add up. The wait for the words is like a wait for motion. |
+| training rows | A tenth of the commands were read 7 ms late or more, and one left late at the change of task | Likewise. The test changes task again until the wheels show a clean change. |
+| a rescue's audit | One gap of 81 ms, which cost three ticks | One stall of 30 ms voids a trial. Each missed tick is matched with the witness's record. |
+
+The witness's own records were not kept, so stalls are the likely cause of each, and not a proven one. The first rule's mistake was to take a stall of under 12 ms for harmless. That holds only for one alone.
+
+To void on any stall was rejected again. With 6% of the cores' time stolen, a quarter of 645 trials met one of 12 ms, and all of them passed.
+
+Each row below ran every test once, on eight cores, and looked at each trial's result whether or not it was void.
+
+| added trouble | trials | void | failed, in a void trial | failed, and it stood |
+| --- | --- | --- | --- | --- |
+| `tests/real`: 2 to 7 ms for 5% of the time, 13 to 29 ms for 1% | 646 | 482 | 3, one by a slip in the rig | 0 |
+| the same, with 1 to 7 ms for 10%, 25 ms for 2%, and 100 to 250 ms for 6% | 647 | 590 | 8 | 0 |
+| the same, just under the rule, with a busy loop on each core, and each line of a console 30 ms late | 647 | 123 | 0 | 1 |
+| C++ in real time: 1 to 7 ms for 12%, 25 ms for 2%, and 100 to 250 ms for 3% | 599 | 311 | 2 | 0 |
+| the fleets, in four patterns of 1 to 12 ms for 6% to 35% | 306 | 282 | 6 | 0 |
+
+No trial reported a crash or a broken promise. The failures in void trials led to three more flaws:
+
+- **Retraining from one rescue** failed 4 of 12 trials that counted, and none of 12 on a calm host. One lost tick takes 2 s of rows out of the table, which is a whole move of the lesson. Such a trial is now void. Of 16 more, 8 were void and 8 passed.
+- **A lone GPU's error** never reached the status in 1 of 24. The server stops batching within a second, so the test has one brief chance. It now lets the model recover and fail again.
+- **The rig's robot ended by `_exit`**, and could lose its last warning.
+
+By reading, the rig's robot also dated each command by when it was read. A held-up reader could thus show motion after a hold, which fails any trial. It now takes the kernel's stamp.
+
 ## What is left
 
 - Only the fleets and `tests/real` audit logs. In the other C++ suites, a wrong command fails a void trial only if its assertion says `BROKEN PROMISE`.
-- The witness does not see a slow disk, or a wait behind ordinary programs.
+- The witness does not see a slow disk, which `tests/real/disks` uses, or a wait behind ordinary programs, or a stall of another core that holds a kernel's worker.
+- `tools/stall.py` is a thread, so Linux moves urgent threads away from it. It cannot imitate a hypervisor that takes two cores in turn.
 - Eight places in `tests/real` still excuse one sample or bound by a stall. They ask the witness's timers now, and not ordinary ones, which Leash's own load could delay.
