@@ -145,9 +145,10 @@ without_verdict() {
   sed -nE 's/^(check [^:]*): .*NO VERDICT.*/NO VERDICT: \1/p' build-checks/results
 }
 
-# count PATTERN counts its matches in all results.
+# count PATTERN counts the tests and steps whose results match it.
 count() {
-  cat $logs/*.xml build-checks/results | { grep -oE "$1" || true; } | wc -l
+  cat $logs/*.xml | tr -d '\n' | sed 's/<testcase /\n&/g; s/$/\n/' | cat - build-checks/results |
+    { grep -acE "$1" || true; }
 }
 
 # Notes each remembered check that has just passed on everything, if the tree is a clean commit.
@@ -171,8 +172,8 @@ summary() {
   fi
   repeat_failures
   tests=$(count '<testcase |^check .*: |^(lane|compile) .*: FAILED ')
-  failures=$(count '<testcase [^>]*><(failure|error)|status="fail"|^(check|lane|compile) .*: FAILED ')
-  skipped=$(count '<testcase [^>]*><skipped|status="(notrun|disabled)"|^check .*: skipped')
+  failures=$(count '<(failure|error)[ />]|status="fail"|^(check|lane|compile) .*: FAILED ')
+  skipped=$(count '<skipped[ />]|status="(notrun|disabled)"|^check .*: skipped')
   echo "$((tests - failures - skipped)) passed, $failures failed, $skipped skipped, in $SECONDS s"
   ! grep -q ': FAILED ' build-checks/results && [[ -z ${LEASH_TEST_ALL:-} || -z $unjudged ]]
 }
