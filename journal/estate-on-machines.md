@@ -255,3 +255,8 @@ On each seed, one place of 2,020 passed the estate's 8 s: twice the same cell of
 An estate took 5 to 8 minutes on eight cores, and a region 21 minutes on two.
 
 All of the second run cost 195 core-hours.
+
+## A third cluster: what cures the start?
+
+**The question.** Nearly every robot and every hub warned of the same six hubs: the listed ones, which are also the voters. Does the fleet start if hubs and pods are greeted before robots, if robots rest between dials, or only with both?
+One machine cannot hold 15,960 robots, and the simulator has no real handshakes. The same 127 machines' worth runs each build for 45 s, beside the build that has neither.
