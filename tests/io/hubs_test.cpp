@@ -1,6 +1,7 @@
 // Links under an estate's keys.
 #include <gmock/gmock.h>
 
+#include "io/net/dtls.h"
 #include "io/peer.h"
 #include "keys/estate.h"
 
@@ -88,6 +89,35 @@ TEST_F(Hubs, ARobotThatHasMetTheNextSecretLeavesAStolenHubForGood) {
   EXPECT_TRUE(run_until(loop, [&] { return hub.network.stats().refused_handshakes > 0; }));
   EXPECT_TRUE(run_until(loop, [&] { return robot.links.size() == 1; }));
   EXPECT_EQ(robot.links.begin()->second.name, "hub-b");
+}
+
+TEST_F(Hubs, ACustomerRestsBetweenDialsOfASilentHubUntilItHasReachedThatHub) {
+  bool may_have_rested = false;  // The machine stalled for as long as the shortest rest.
+  const auto redials_at_once = [&](Peer& robot) {
+    int hellos = 0;
+    robot.socket.tap = [&](std::string_view packet) {
+      hellos += kind_of(packet) == PacketKind::kHello ? 1 : 0;
+      return false;
+    };
+    const LinkId unanswered = robot.network.dial(hub.address());
+    EXPECT_TRUE(run_until(loop, [&] { return hellos >= 2; }));
+    const int before = hellos;
+    const Instant gave_up = loop.clock().now();
+    robot.network.close(unanswered);
+    const LinkId link = robot.network.dial(hub.address());
+    const bool at_once = hellos > before;
+    may_have_rested = loop.clock().now() - gave_up >= 1s;
+    robot.socket.tap = {};
+    EXPECT_TRUE(say(robot, link, hub, fmt::format("hello {}", ++joins)));
+    EXPECT_TRUE(at_once || loop.clock().now() - gave_up >= 1s);
+    robot.network.close(link);
+    return at_once;
+  };
+  Peer customer(loop, customers("c1/tray"));
+  EXPECT_TRUE(!redials_at_once(customer) || may_have_rested);
+  EXPECT_TRUE(redials_at_once(customer));
+  Peer own(loop, key_of("tray"));
+  EXPECT_TRUE(redials_at_once(own));
 }
 
 }  // namespace

@@ -12,6 +12,10 @@ constexpr int kRefusalsToReport = 5;
 constexpr std::size_t kMaxRememberedTargets = 1024;
 constexpr Duration kAddressesLast = 5s;
 
+bool is_customer(const wire::Identity& node) {
+  return node.role == wire::Role::kRobot && !node.site.empty();
+}
+
 }  // namespace
 
 void Dialler::dial(LinkId link, const std::string& site, const std::string& address,
@@ -23,12 +27,17 @@ void Dialler::dial(LinkId link, const std::string& site, const std::string& addr
   dial.interface = interface;
   dial.way = names.empty() ? address : fmt::format("{} by {}", address, names[interface]);
   if (site == wire::kEstate) dial.way += ", as a hub";
+  if (const auto failures = failures_.find(dial.way);
+      failures != failures_.end() && endpoint_.now() < failures->second.rests_until) {
+    return dial.retry.set(failures->second.rests_until);
+  }
   try_again(link);
 }
 
 void Dialler::forget(LinkId link) {
   const auto dial = dials_.find(link);
   if (dial == dials_.end()) return;
+  rest_after(dial->second);
   release_address(dial->second);
   dials_.erase(dial);
   std::erase_if(next_in_line_, [&](const auto& entry) { return entry.second == link; });
@@ -96,6 +105,8 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
     dial.retry.cancel();
     failures_.erase(dial.way);
     const Claim claim = dial.dtls->claim();
+    if (reached_.size() == kMaxRememberedTargets) reached_.clear();
+    if (is_customer(claim.identity)) reached_.insert(dial.way);
     wire::Identity relay{.name = dial.dtls->relay_name(),
                          .role = wire::Role::kRelay,
                          .site = claim.identity.site.empty() ? "" : wire::kEstate};
@@ -157,6 +168,18 @@ void Dialler::note_failure(const Dial& dial) {
       fmt::format("relay {} at {} answers, but does not accept the key of {}: it is wrong, revoked "
                   "or from another keyring. The relay's log says which",
                   dial.dtls->relay_name(), dial.target, dial.dtls->claim().identity.name));
+}
+
+// Every robot that boots dials the same few hubs. If all dialled again at once, their hellos would
+// keep everyone from those hubs for good (journal/estate-on-machines.md). The rest comes between
+// dials, since a long path or a second address is reached only by a dial's later attempts.
+void Dialler::rest_after(const Dial& dial) {
+  if (!dial.dtls || !is_customer(dial.dtls->claim().identity) || reached_.contains(dial.way))
+    return;
+  const auto failures = failures_.find(dial.way);
+  if (failures == failures_.end() || failures->second.silent == 0) return;
+  const Duration rest = failures->second.rest.lengthen();
+  failures->second.rests_until = endpoint_.now() + rest - rest * random_secret().front() / 512;
 }
 
 // Dials take turns, or one site could keep a server from another by listing that one's address.

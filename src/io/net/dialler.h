@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/backoff.h"
 #include "io/net/session.h"
@@ -61,11 +62,14 @@ class Dialler {
   struct Failures {
     int silent = 0;
     int unwelcome = 0;
+    Backoff rest{2s, 8s};
+    Instant rests_until = Instant::min();
   };
 
   Outlet choose_outlet(Dial& dial);
   bool is_intended_relay(const Dial& dial);
   void note_failure(const Dial& dial);
+  void rest_after(const Dial& dial);
   bool take_address(const Address& address, LinkId link);
   void release_address(Dial& dial);
   NodeKey next_key(const Dial& dial);
@@ -77,6 +81,7 @@ class Dialler {
   std::map<Address, LinkId> next_in_line_;
   std::map<std::string, std::string> relays_met_;  // Their names, by target.
   std::map<std::string, Failures> failures_;       // By way.
+  std::set<std::string> reached_;                  // Ways, by a customer.
 };
 
 }  // namespace leash::io
