@@ -20,9 +20,16 @@ AIR_CEILINGS = {"everyday": "88.5%", "batching": "97%", "batching-38": "94%", "h
                 "cameras": "91%", "cameras-batching": "86%"}
 RIDE = {"metres_per_server_s": "m per server-second", "wait_max_s": "wait, s",
         "jolts_per_m": "jolts a metre", "stops_per_100m": "stops in 100 m"}
-LABELS = {"stamped": "`stamped`, with a 50 ms timeout", "eased": "an eased stop of 0.15 m",
-          "patient": "`max_wait_s = 30`", "unnamed": "a model that names no load"}
-RELEASES = {"b9fe3438": "b9fe3438"}
+LABELS = {"eased": "an eased stop", "patient": "`max_wait_s = 30`", "unnamed": "unnamed loads"}
+FLEETS = {("whole", "estate", "540"): "the estate, 540 GPUs",
+          ("twentieth", "none", ""): "a twentieth, 27",
+          ("twentieth", "thin-lines", ""): "that, on thin lines",
+          ("twentieth", "zone", ""): "that, losing a zone",
+          ("whole", "region", "600"): "the region, 600",
+          ("pods", "tenth", "60"): "a tenth, 60",
+          ("pods", "small", "50"): "small sites, 50",
+          ("pods", "small", "40"): "small sites, 40"}
+RELEASES = {"505061d9": "0.5.0"}
 PEERS = {"haproxy": "HAProxy", "turns": "HAProxy with a rota", "asked": "HAProxy with asked turns"}
 
 
@@ -51,17 +58,11 @@ def ride(runs: list[Run]) -> Row:
             for key, title in RIDE.items()}
 
 
-def fresh(runs: list[Run]) -> Row:
-    return {"fresh share": f"{mean(runs, 'fresh_share'):.3f}"}
-
-
 def bases(runs: list[Run]) -> Iterator[Row]:
     for name, variants in VARIANTS.items():
         for variant in variants:
-            # Those two change the rules that the ceiling assumes.
-            ceiling = "" if variant in ("eased", "patient") else CEILINGS[name]
-            yield ({"scenario": f"`{name}`", "with": LABELS.get(variant, f"`{variant}`"),
-                    "ceiling": ceiling} | ride(having(runs, case=name, variant=variant)))
+            yield ({"scenario": f"`{name}`, {LABELS.get(variant, f'`{variant}`')}"}
+                   | ride(having(runs, case=name, variant=variant)))
 
 
 def pools(runs: list[Run]) -> Iterator[Row]:
@@ -81,21 +82,21 @@ def radios(runs: list[Run]) -> Iterator[Row]:
     for name, ceiling in AIR_CEILINGS.items():
         shared, private = (having(runs, case=name, variant=link) for link in ("shared", "private"))
         kept = mean(shared, "metres_per_server_s") / mean(private, "metres_per_server_s")
-        yield ({"scenario": f"`{name}`", "ceiling": ceiling, "metres kept": f"{kept:.1%}"}
-               | ride(shared) | {"moves between relays, a minute": f"{mean(shared, 'moves'):.1f}"})
+        yield {"scenario": f"`{name}`", "metres kept (ceiling)": f"{kept:.1%} ({ceiling})",
+               "wait, s": rough(mean(shared, "wait_max_s"))}
 
 
 def far(runs: list[Run]) -> Iterator[Row]:
     for name in FAR:
         seeds = having(runs, case=name)
-        yield ({"scenario": f"`{name}`", "metres": number(mean(seeds, "metres"))}
-               | ride(seeds) | fresh(seeds))
+        yield {"scenario": f"`{name}`"} | ride(seeds)
 
 
-def whole_region(runs: list[Run]) -> Iterator[Row]:
-    for run in sorted(runs, key=lambda run: -int(run["case"])):
-        yield {"GPUs": run["case"]} | ride([run]) | fresh([run]) | {
-            "worst site: fresh share, jolts": f"{run['worst_fresh']:.3f}, {run['worst_jolts']:.2f}"}
+def fleets(runs: list[Run]) -> Iterator[Row]:
+    for (suite, case, variant), label in FLEETS.items():
+        if seeds := having(runs, suite=suite, case=case, variant=variant):
+            yield {"fleet": label} | ride(seeds) | {
+                "fresh share; at p5": f"{mean(seeds, 'fresh_share'):.3f}; {mean(seeds, 'p5'):.3f}"}
 
 
 def faults(runs: list[Run]) -> Iterator[Row]:
@@ -172,24 +173,23 @@ def tables(runs: list[Run]) -> dict[str, str]:
     """Those that have runs."""
     made = {suite: make(some) for suite, make in (
         ("bases", bases), ("pools", pools), ("radios", radios), ("far", far), ("faults", faults),
-        ("region", whole_region), ("sites", sites))
+        ("sites", sites))
         if (some := having(runs, suite=suite))}
     made |= {"failover": failover(having(runs, suite="failover")
                                   + having(runs, suite="peers", case="failover")),
-             "losses": losses(runs),
+             "fleets": fleets(runs), "losses": losses(runs),
              "peers": contest(PEERS, having(runs, suite="peers")),
-             "release": contest(RELEASES, having(runs, suite="b9fe3438"))}
+             "release": contest(RELEASES, having(runs, suite="505061d9"))}
     return {name: markdown(rows) for name, each in made.items() if (rows := list(each))}
 
 
 def verdict(runs: list[Run]) -> str:
-    broken = [f"{run['variant']} on `{run['case']}` ({run['suite']}, seed {run['seed']})"
+    broken = [f"`{run['case']}` ({run['suite']}, seed {run['seed']})"
               for run in runs if run["broken_promises"]]
     outcome = f"these broke a promise: {'; '.join(broken)}" if broken else "none broke a promise"
-    return f"Of {len(runs)} audited runs, {outcome}."
+    return f"Of its {len(runs)} runs, {outcome}."
 
 
 def whole(runs: list[Run]) -> str:
     template = Template(Path(__file__).with_name("performance.template").read_text())
-    return template.substitute(tables(runs), verdict=verdict(
-        [run for run in runs if run["suite"] != "starved"]))
+    return template.substitute(tables(runs), verdict=verdict(runs))

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures this build, and writes docs/performance.md from bench/results/performance.csv.
 
-    bench/performance.py simulate --jobs 12             # about four hours of one core
+    bench/performance.py simulate --jobs 12             # about ten hours of one core
     bench/performance.py real                           # the peers; as root, on 16 idle cores
-    bench/performance.py real --release b9fe3438=old/build/leash --seconds 30
+    bench/performance.py real --release 505061d9=old/build/leash --seconds 30
     bench/performance.py page
 
 Runs that the table already has are not repeated, so delete its rows to measure a new commit. To
@@ -32,7 +32,7 @@ from runs import ROOT, UnknownKey
 from suites import SUITES, Case
 from tuning import SEARCHES, best_settings
 
-SEEDS = [77101, 77102, 77103]  # Tune nothing on these.
+SEEDS = [88101, 88102, 88103]  # Tune nothing on these.
 Done = set[tuple[str, str, str, int]]
 Lines = list[Future[str]]
 

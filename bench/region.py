@@ -3,6 +3,7 @@
 
     bench/region.py > region.toml                    # 10,000 robots at 40 sites, and 600 GPUs
     bench/region.py --tenth --fault line > cut.toml  # 1,000 at 12 sites, and the largest is cut off
+    bench/region.py --small --gpus 50 --pod 10       # 48 sites of 8 to 39 robots, on pods
 
 docs/radios-and-places.md describes it. Targets are set on it, so change none of its numbers.
 """
@@ -39,7 +40,7 @@ def gpus_at(place: str, count: int) -> Table:
     return {"name": f"{place}-gpus", "place": place, "count": count} | GPU
 
 
-def servers_of(sites: dict[str, int], gpus: int) -> list[Table]:
+def servers_of(sites: dict[str, int], gpus: float) -> list[Table]:
     groups = [gpus_at(pool, round(gpus * share)) for pool, (share, _, _) in POOLS.items()]
     owners = {site: robots for site, robots in sites.items() if robots > OWNS_GPUS_OVER}
     for site, robots in list(owners.items()):
@@ -56,8 +57,9 @@ def paths_from(site: str, dice: random.Random) -> list[Table]:
 
 def robots_at(site: str, robots: int, dice: random.Random) -> list[Table]:
     """A tenth are urgent and never rest. The others stand for about 44% of the time."""
-    kinds: dict[str, Table] = {"runners": {"count": robots // 10, "weight": 4},
-                               "pickers": {"count": robots - robots // 10, "dwell_s": [24, 70]}}
+    runners = round(robots / 10)
+    kinds: dict[str, Table] = {"runners": {"count": runners, "weight": 4},
+                               "pickers": {"count": robots - runners, "dwell_s": [24, 70]}}
     return [{"name": f"{site}-{kind}", "place": site,
              "camera_fps": round(dice.uniform(14.9, 15.1), 2), "camera_ms": dice.randint(35, 45)}
             | keys | ROBOT for kind, keys in kinds.items()]
@@ -76,15 +78,25 @@ def as_scenario(seed: int, duration_s: int, tables: dict[str, list[Table]]) -> s
         for name, each in tables.items() for table in each)
 
 
+def small_sites(count: int) -> list[int]:
+    dice = random.Random(7)
+    return [round(8 * 5 ** dice.random()) for _ in range(count)]
+
+
 def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed: int = 1,
-             fault: str | None = None, then: str | None = None) -> str:
-    sizes = [robots for robots, count in (TENTH if tenth else WHOLE).items()
-             for _ in range(count * times)]
+             fault: str | None = None, then: str | None = None, small: bool = False,
+             pod: int = 1) -> str:
+    sizes = small_sites(48 * times) if small else [
+        robots for robots, count in (TENTH if tenth else WHOLE).items()
+        for _ in range(count * times)]
     sites = {f"site-{number}": robots for number, robots in enumerate(sizes)}
+    # Small sites own no GPUs, so the pools' shares must come to all that were asked for.
+    made = sum(share for share, _, _ in POOLS.values()) if small else 1
+    servers = servers_of(sites, (gpus or sum(sizes) * 6 // 100) / made)
     tables: dict[str, list[Table]] = {
         "places": [{"name": pool, "relays": 0} for pool in POOLS],
         "paths": [], "radios": [], "robots": [],
-        "servers": servers_of(sites, gpus or sum(sizes) * 6 // 100),
+        "servers": [group | ({"pod": pod} if pod > 1 else {}) for group in servers],
         "faults": [fault_of(fault, sites)] if fault else []}
     if then:
         tables["faults"].append(fault_of(then, sites) | SECOND_SPELL)
@@ -102,10 +114,13 @@ def scenario(tenth: bool = False, times: int = 1, gpus: int | None = None, seed:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--tenth", action="store_true")
+    shape = parser.add_mutually_exclusive_group()
+    shape.add_argument("--tenth", action="store_true")
+    shape.add_argument("--small", action="store_true")
     parser.add_argument("--times", type=int, default=1, choices=range(1, 10), metavar="1-9",
                         help="so many of every site")
     parser.add_argument("--gpus", type=int, help="by default, 6%% as many as robots")
+    parser.add_argument("--pod", type=int, default=1, help="GPUs behind each server")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault", choices=FAULTS,
                         help="at {at_s} s, for {for_s} s".format_map(FAULT_SPELL))

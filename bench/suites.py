@@ -4,8 +4,10 @@ import math
 import tomllib
 from collections.abc import Callable, Iterator
 from functools import partial
+from statistics import fmean, quantiles
 from typing import Any, NamedTuple
 
+import estate
 import region
 import warehouses
 from figures import failover_figures
@@ -57,8 +59,7 @@ def radios(seeds: list[int]) -> Iterator[Case]:
     for seed in seeds:
         for name in RADIOS:
             yield Case(name, "private", seed, of_file(f"radio/{name}", seed, radios=[]))
-            yield Case(name, "shared", seed, of_file(f"radio/{name}", seed), lambda report: {
-                "moves": 60 * report["relay_moves"] / report["scenario"]["duration_s"]})
+            yield Case(name, "shared", seed, of_file(f"radio/{name}", seed))
 
 
 def far(seeds: list[int]) -> Iterator[Case]:
@@ -119,11 +120,41 @@ def by_site(report: Any) -> dict[str, float]:
             **{site: places[site]["metres"] for site in sorted(set(STRUCK.values()))}}
 
 
-def whole_region(seeds: list[int]) -> Iterator[Case]:
-    return (Case(str(gpus), "", seeds[0],
-                 partial(simulate, region.scenario(gpus=gpus, seed=seeds[0]).replace(
-                     "duration_s = 60", "duration_s = 30"), cores=2), by_site)
-            for gpus in (600, 500))
+def by_place(report: Any) -> dict[str, float]:
+    """The fresh share of the worst place, and of the one at the 5th percentile."""
+    shares = [place["fresh_share"] for place in report["places"].values()
+              if place["fresh_share"] is not None]
+    return {"worst_fresh": min(shares), "p5": quantiles(shares, n=20, method="inclusive")[0]}
+
+
+def around_cut(report: Any) -> dict[str, float]:
+    """The pace from the third second of the estate's fault, over that of the 10 s before it."""
+    begins, ends = estate.FAULT_SPELL["at_s"], sum(estate.FAULT_SPELL.values())
+    by_second = report["by_second"]["metres"]
+    return by_place(report) | {
+        "pace": fmean(by_second[begins + 2:ends]) / fmean(by_second[begins - 10:begins])}
+
+
+def twentieth(seeds: list[int]) -> Iterator[Case]:
+    return (Case(fault or "none", "", seed,
+                 partial(simulate, estate.scenario(pod=10, fault=fault, seed=seed)), around_cut)
+            for seed in seeds for fault in (None, "zone", "thin-lines"))
+
+
+def pods(seeds: list[int]) -> Iterator[Case]:
+    return (Case(name, str(gpus), seed, partial(simulate, region.scenario(
+        small=name == "small", tenth=name == "tenth", gpus=gpus, pod=10, seed=seed).replace(
+            "duration_s = 60", "duration_s = 30")), by_place)
+        for seed in seeds for name, gpus in (("small", 50), ("small", 40), ("tenth", 60)))
+
+
+def whole(seeds: list[int]) -> Iterator[Case]:
+    """Each run takes over half an hour of one core."""
+    for seed in seeds:
+        yield Case("estate", "540", seed,
+                   partial(simulate, estate.scenario(20, pod=8, seed=seed), cores=4), by_place)
+        yield Case("region", "600", seed,
+                   partial(simulate, region.scenario(pod=10, seed=seed), cores=4), by_place)
 
 
 def burst(seed: int) -> str:
@@ -161,5 +192,5 @@ def faults(seeds: list[int]) -> Iterator[Case]:
 
 
 SUITES: dict[str, Callable[[list[int]], Iterator[Case]]] = {
-    "region": whole_region, "bases": bases, "far": far, "failover": failover, "faults": faults,
-    "pools": pools, "radios": radios, "sites": sites}
+    "whole": whole, "twentieth": twentieth, "pods": pods, "bases": bases, "far": far,
+    "failover": failover, "faults": faults, "pools": pools, "radios": radios, "sites": sites}

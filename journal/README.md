@@ -63,6 +63,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [What a robot's process costs](robot-cost.md) | current |
 | [Where the time goes: the baseline](where-the-time-goes.md) | current |
 | [Figures from 0.3.0 until just before 0.5.0](figures-0.4.0.md) | history |
+| [Figures of 0.5.0](figures-0.5.0.md) | history |
 | [The baseline](baseline.md) | history |
 | [The figures of 0.2.0](figures-0.2.0.md) | history |
 | [The final figures](final-figures.md) | history |

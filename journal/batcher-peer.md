@@ -135,3 +135,32 @@ On `no-fault`, seed 1, Leash drove 0.977 m for each second that a robot wanted t
 - The first search had no back-off, and gave Leash twice the metres on `all-lines-thin`. That was the peer's weakness, and not Leash's strength.
 - Short runs of one seed chose a setting for `estate` that drove 8.43 in the comparison, less than the one setting. The finals were added after that was seen, though on other seeds. `zone` still shows such a choice.
 - A search of one knob at a time ends on a local peak, and the back-off is at the top of its range. The peer may have some percent more.
+
+## Again, on new seeds
+
+`bench/batcher.py --seeds 88101 88102` ran eight of the cases with Leash at 01848ebd, and the peer's settings as they were. No run broke a promise. The verdict stands: both aims are missed.
+
+| case | contender | m per server-second | fresh share | jolts a metre | stops in 100 m | longest wait, s | Leash's metres over these | its stops over these |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `estate` | Leash | 9.07 | 0.966 | 0.18 | 1.56 | 6.6 |  |  |
+|  | one setting | 8.45 | 0.851 | 1.57 | 16.85 | 40.0 | 1.07 | 0.09 |
+|  | its best | 8.67 | 0.897 | 0.94 | 7.75 | 40.0 | 1.05 | 0.20 |
+| `short-pool` | Leash | 9.85 | 0.584 | 1.93 | 19.95 | 10.9 |  |  |
+|  | one setting | 12.29 | 0.824 | 1.93 | 19.58 | 33.3 | 0.80 | 1.02 |
+| `thin-lines` | Leash | 8.92 | 0.942 | 0.22 | 3.25 | 22.1 |  |  |
+|  | one setting | 8.17 | 0.820 | 1.70 | 24.80 | 40.0 | 1.09 | 0.13 |
+|  | its best | 8.48 | 0.868 | 1.02 | 12.25 | 40.0 | 1.05 | 0.27 |
+| `all-lines-thin` | Leash | 5.46 | 0.517 | 1.28 | 52.39 | 40.0 |  |  |
+|  | one setting | 2.98 | 0.288 | 4.59 | 240.00 | 40.0 | 1.83 | 0.22 |
+|  | its best | 4.38 | 0.387 | 1.21 | 36.87 | 40.0 | 1.25 | 1.42 |
+| `zone` | Leash | 7.83 | 0.770 | 1.22 | 13.08 | 10.2 |  |  |
+|  | one setting | 8.26 | 0.828 | 1.85 | 19.63 | 40.0 | 0.95 | 0.67 |
+|  | its best | 7.99 | 0.805 | 1.96 | 28.39 | 40.0 | 0.98 | 0.46 |
+| `plus-40ms` | Leash | 9.31 | 0.912 | 0.72 | 2.13 | 5.0 |  |  |
+|  | one setting | 9.35 | 0.962 | 0.42 | 0.46 | 3.4 | 1.00 | 4.62 |
+|  | its best | 9.36 | 0.963 | 0.52 | 0.18 | 3.3 | 0.99 | 11.63 |
+| `gpus-roll` | Leash | 9.36 | 0.943 | 0.68 | 1.83 | 4.7 |  |  |
+|  | one setting | 9.33 | 0.993 | 0.03 | 0.12 | 3.3 | 1.00 | 15.08 |
+|  | its best | 9.34 | 0.992 | 0.06 | 0.01 | 3.3 | 1.00 | 153.60 |
+| `cold-start` | Leash | 8.30 | 0.846 | 0.41 | 8.84 | 9.3 |  |  |
+|  | one setting | 8.98 | 0.973 | 0.10 | 0.08 | 4.6 | 0.92 | 114.78 |

@@ -135,7 +135,7 @@ The known row is chosen to differ from the robots' rows, and from the last known
 few plans, batches start with a second known row instead.
 
 So if a model begins to reverse, shift or leave out rows, no robot drives wrong. `max_batch` counts the known row: with 8, a call serves 7 robots.
-The row [costs metres](checked-batches.md), and is the likely reason why batching fleets [drive less far than on b9fe3438](../docs/performance.md#against-the-last-release).
+The row [costs metres](checked-batches.md), and is the likely reason why batching fleets [drive less far than on b9fe3438](figures-0.5.0.md#against-the-last-release).
 
 ### When batches stop
 

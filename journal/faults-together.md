@@ -42,3 +42,26 @@ The seeded search and the sites' check found each of these only once all rules w
 A shorter first bar with a longer allowance for turning also passed the sites' check. It was dropped, since it only hid the last two causes.
 
 The sites' check now passes narrowly: the worst waits are 1.35 and 1.38 times the best earlier release's, with 5 s added to both, where 1.4 is allowed.
+
+## The same faults at 0.6.0
+
+`bench/faults.py --seeds 88101 88102 88103 88104` ran on 01848ebd. Nothing was tuned on those seeds, and no promise broke. `gpus-roll` and `cold-start` miss their targets, and both calm rides stop a little too often.
+One seed of `gpus-roll` lost 338 m, and the other three about 38 m together. That seed was not traced.
+
+| case | metres lost, or jolts and stops | target | robots brought to rest | gaps: p99 and worst, ms |
+| --- | --- | --- | --- | --- |
+| `line-100ms` | 4.2 (1 to 6) | 15 | 0.2 | 200, 260 |
+| `relay-kill` | 2.9 (-1 to 7) | 6 | 1.8 | 272, 520 |
+| `relay-pause` | 3.1 (1 to 6) | 6 | 1.8 | 247, 520 |
+| `relay-drain` | -0.8 (-1 to -0) | 2 | 0.0 | 200, 200 |
+| `relays-roll` | 2.8 (1 to 4) | 5 | 0.8 | 240, 260 |
+| `relay-cut-robots` | 2.7 (1 to 5) | 8 | 0.2 | 163, 300 |
+| `relay-cut-zone` | 13.6 (8 to 21) | 30 | 6.8 | 320, 640 |
+| `loss-3` | 0.2 (-2 to 2) | 7 | 0.5 | 240, 280 |
+| `gpu-kill` | 2.5 (0 to 7) | 6 | 0.0 | 180, 200 |
+| `gpu-hang` | 5.6 (2 to 12) | 6 | 0.0 | 240, 260 |
+| `gpus-roll` | 93.9 (8 to 338) | 40 | 23.5 | 260, 780 |
+| `plus-40ms` | 81.9 (42 to 155) | 120 | 25.0 | 320, 4400 |
+| `cold-start` | 618.5 (562 to 670) | 540 | 127.8 | 4321, 6088 |
+| `everyday` | 0.081, 0.76 | 0.11, 0.7 | | |
+| `spare-gpus` | 0.049, 0.55 | 0.05, 0.5 | | |

@@ -136,7 +136,7 @@ percent more. The peers at 1 Hz were not run again on `uneven`.
 ## Again, for 0.5.0
 
 The peers now cross the same token bucket as Leash, between network namespaces and with the kernel's TCP. A far pool delays their messages by the scenario's own `link` fault.
-They were tuned again on seed 101, with about 100 settings: large fleets four at a time on an idle machine, and small ones on a busy one. [The page](../docs/performance.md#against-the-peers) has the comparison.
+They were tuned again on seed 101, with about 100 settings: large fleets four at a time on an idle machine, and small ones on a busy one. [The figures of 0.5.0](figures-0.5.0.md#against-the-peers) have the comparison.
 
 - Twice HAProxy's metres cannot be had on the link of 58 Mbit/s. At 1.15 Hz HAProxy does not fill it, and drives 90% of the ceiling.
 - On 24 Mbit/s its optimum is a cliff: 368 m at 0.6 Hz, 314 at 0.69 and 2 at 0.75.

@@ -44,7 +44,7 @@ A relay also counted all of its servers for each offer, which was about 5% of th
 
 ## The result
 
-[The manual](../docs/performance.md#a-region) has today's tables, and [figures-0.4.0.md](figures-0.4.0.md#faults-of-the-whole-region) the whole region's faults. On 500 GPUs the fresh share was 0.915 in an early run that had only the fourth mend and two small tunings. On a new seed it is 0.956.
+[figures-0.5.0.md](figures-0.5.0.md#a-region) has later tables, and [figures-0.4.0.md](figures-0.4.0.md#faults-of-the-whole-region) the whole region's faults. On 500 GPUs the fresh share was 0.915 in an early run that had only the fourth mend and two small tunings. On a new seed it is 0.956.
 
 On 600 GPUs and seed 9157, after the last mends to airtime, the longest wait was 6.6 s, and 6.2 with [a mend for small sites](bugs/small-site-keeps-one-slot.md).
 Before those mends it was 5 to 12 s, always at the largest site. There a radio cell's robots are at a dozen relays, and each relay judges the cell by one or two of them.
@@ -120,4 +120,4 @@ and a cloud 26 to 34 ms away. `--tenth` has 1,000 robots at 12 sites, and `--fau
 | `line`, `thin-line` | the largest site's line is down; the second's carries half of what it sends |
 | `radios`, `relays` | the largest site's pickers hear nobody; the second site's relays die |
 
-[Performance](../docs/performance.md#shared-radios) has the figures for shared radios, far pools and the region. A simulated second of the whole region takes about 22 s of a core, and a run 4 GB of memory.
+[figures-0.5.0.md](figures-0.5.0.md#shared-radios) has the figures for shared radios, far pools and the region. A simulated second of the whole region takes about 22 s of a core, and a run 4 GB of memory.

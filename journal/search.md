@@ -248,7 +248,7 @@ It also fails if one customer's robot gets another's order, or if any hub plans 
 
 `pods` draws up to 92 robots on pods, mostly of a quick model that batches, and adds faults of single GPUs. A quarter of those fleets have radios and places.
 
-Such a fleet can be [slow](../docs/performance.md#shared-radios) with no fault at all. So it is also run without its faults and lifted orders, and the table asks for no more than that run did.
+Such a fleet can be [slow](figures-0.5.0.md#shared-radios) with no fault at all. So it is also run without its faults and lifted orders, and the table asks for no more than that run did.
 If robots wait 5 s for a turn in that run, none counts as left behind.
 
 A comparison runs up to 60 robots, or 220 on pods, for 42 s, with and without one change. A pair that falls short gets up
