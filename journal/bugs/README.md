@@ -284,6 +284,7 @@ Each note gives one kind of bug: how it showed, its cause, its fix and its test.
 
 | note | status |
 | --- | --- |
+| [Findings that are not yet traced](findings-not-yet-traced.md) | open |
 | [The outside check calls two late zeros in a row a breach of P5](outside-check-blames-two-late-zeros.md) | open |
 | [A `relays:steering` fault could strike nobody](steering-fault-strikes-nobody.md) | fixed |
 | [A column that numbered the calls gave batch sizes](capacity-takes-counter-for-batch-size.md) | fixed |
