@@ -117,7 +117,7 @@ The first run found the smallest cluster that answers: the calmest 135 of 176 ma
 
 1. **The ride was worse, and the metres miss their aim:** 89% of the simulator's, against 90%. The hosts took up to 70% of single machines. The first run's build did no better on these machines.
 2. **The promises held** through every fault: P1, P2, P3 and P5 over 143 million commands in all. But real fleets kept only about 60% of their pace, and some robots stood throughout.
-3. **Twice the robots never started.** Nothing moved in 60 s. The first run's build did the same here.
+3. **Twice the robots never started.** Nothing moved in 60 s. The first run's build did the same here. That has [since been cured](#a-third-cluster-what-cures-the-start).
 4. **One tick of 62,232 that were missed is not excused,** so that run broke P4. It is [traced below](#the-tick-that-was-not-excused).
 
 ### The runs of 01848ebd
@@ -218,13 +218,13 @@ Robots with a calm machine and a calm hub still had only 0.87. Their plans cross
 No promise broke. The hosts took 5 to 8%. The hubs' machines were 57% busy and the robots' 71%, while the pods idled. The hubs' machines dropped 1.9 million packets in 38 s, and a quarter of the lab's packets came late.
 Robots warned 147,000 times that no relay answered. Hubs and pods warned that they could not reach hubs either.
 
-The likely cause is a loop. A dial that is not answered in time is dropped and made again, so a hub's work on it is wasted, and only hubs of no known zone are dialled ever more seldom. A hub also serves no customer until it has heard another hub, through the same crowd.
+The likely cause is a loop. A dial that is not answered in time is dropped and made again, so a hub's work on it is wasted. A hub also serves no customer until it has heard another hub, through the same crowd.
 That was not proved, and the lab's carriers and the tunnels took more of these machines than the hubs did. The simulator does not show it.
 
 **A wrong guess:** that the two changes since the first run had caused it. One eased the limit on handshakes, and one dials listed hubs again sooner. The control has neither. So easing the limit was no cure, and whether it helps is not known.
 
 The target's size is near the same edge. In the first try nothing moved for 20 s, while a listed hub's machine dropped 62,000 packets. The fleet then recovered by itself.
-Not tried: backing off from every hub that does not answer, greeting hubs and pods before robots, and booting the robots in groups.
+[The third cluster](#a-third-cluster-what-cures-the-start) tried two cures.
 
 ### The tick that was not excused
 
@@ -260,3 +260,45 @@ All of the second run cost 195 core-hours.
 
 **The question.** Nearly every robot and every hub warned of the same six hubs: the listed ones, which are also the voters. Does the fleet start if hubs and pods are greeted before robots, if robots rest between dials, or only with both?
 One machine cannot hold 15,960 robots, and the simulator has no real handshakes. The same 127 machines' worth runs each build for 45 s, beside the build that has neither.
+
+**The answer: robots must rest.** A robot with no link ignores its roster's rests, and each new dial begins again with a patience of 150 ms. By those constants it sends each listed hub about three hellos a second.
+That is 48,000 a second from this fleet, at a hub that gives 10,000 cookies a second, and 500 greetings beyond those that succeed. Hubs need the same six to become sure of their orders, and wait in the same crowd.
+
+The machines were taken as they came, and their hosts took 7 to 17% in the mean. The builds are c63e07ac and one change each. Rows are single runs, in the order that they ran. Metres are of 20 to 45 s.
+
+| build | robots moving at 10 s | 20 s | 40 s | m per server-second | warnings that no hub answers | ticks missed; not excused |
+| --- | --- | --- | --- | --- | --- | --- |
+| unchanged | 284 | 780 | 1,393 | 1.14 | 148,897 | 37,375; 0 |
+| [hubs' and pods' hellos go first](paths/start-hubs-first.patch) | 0 | 0 | 0 | 0 | 95,760 | 36,432; 0 |
+| [a rest between attempts](paths/start-rest-between-attempts.patch) | 5,135 | 5,556 | 6,038 | 7.21 | 930 | 42,910; 1 |
+| **a rest between dials** | 4,658 | 5,501 | 5,574 | 6.76 | 15,618 | 43,008; 3 |
+| unchanged | 169 | 3,544 | 5,464 | 5.79 | 80,670 | 118,293; 0 |
+| **a rest between dials** | 4,441 | 5,243 | 5,688 | 6.72 | 15,117 | 118,754; 8 |
+
+The pool allows about 6,000 to move. With a rest, the fleet moves from its fourth second. Some robots still never made a metre, as on any run with starved hubs.
+
+- **Chosen (5f49f733):** after a dial that met silence, a customer's robot rests before it dials that hub again. The rest is 1 to 2 s, and doubles up to 4 to 8 s. It ends for good once the robot has reached that hub, so a failover is no slower.
+  The cost is that a robot which boots while its hubs are out of reach joins up to 8 s later. The simulator does not run the dialler, so no simulated run changed.
+- **The rest between attempts** was a little quicker. But it leaves each dial only its first attempt, of 150 ms, so a robot might never reach a far hub. It also delays the return after any outage. Both are by reading.
+- **A wrong guess:** that hubs would be enough, if they got through first. The listed hubs' machines dropped 3 million packets before any hub could sort them. Why that run was worse than the unchanged ones was not traced.
+- Both changes together, the target's own size, and hubs that restart under a running fleet were not run. A robot never rests from a hub that it has once reached, so such a crowd is not ruled out.
+
+### What those runs broke
+
+P1, P2 and P5 held in all six. Only runs with a rest broke a promise. They also drove the furthest, and the change touches neither the tick nor the guard.
+
+**P4.** The twelve ticks are three instants, each on one machine, and the audit finds all twelve amid short stalls. Each instant has timers that were 3 to 8 ms late, one after another.
+Of the nine robots that the reports name, four were in a brake, and five at rest. The records name no core, so the hosts are the likely cause, and not a proved one.
+
+**P3, once,** with the rest between attempts. The first step of one brake took off 0.06 m/s, where a full step is 0.08. That is 0.4 mm of travel.
+
+| on the robot's clock, ms | |
+| --- | --- |
+| 0 | the plan's last command leaves |
+| 19.69 | the lease expires. A full step would be too soon, so the guard's rule shortens it by a quarter |
+| 21.41 | the step leaves. Eight other robots leave within 0.1 ms of it, and timers are 0.4 to 0.8 ms late |
+
+The audit allows 1 ms between the choice of a step and its leaving, unless a timer was 1 ms late. So it finds that a full step had time. The step is the one that the guard should choose at the tick's start, so this is most likely false blame.
+The time of the choice is not recorded. The audit was left as it is.
+
+This cluster cost 95 core-hours.
