@@ -200,8 +200,7 @@ The simulator shows the same with no lab in the way. In a small estate, one hub 
 | the fleet's fresh share | 0.974 | 0.970 | 0.902 | 0.912 | 0.899 | 0.932 | 0.958 |
 | robot-seconds on trips at that hub | 196 | | 169 | 122 | 104 | 56 | 12 |
 
-So a hub that only just answers costs more than a dead one. Pausing it for 14 ms of each 20 cost almost nothing (0.968), so the likely harm is lost work rather than delay. Which rule keeps the robots there was not traced, and nothing was changed.
-`tests/known-bugs/relay/starved-hub-keeps-robots.py` shows it.
+So a hub that only just answers costs more than a dead one. Pausing it for 14 ms of each 20 cost almost nothing (0.968), so the likely harm is lost work rather than delay. [Two rules were wrong, and are mended](sick-hubs.md).
 
 Robots with a calm machine and a calm hub still had only 0.87. Their plans crossed tunnels, and pods whose machines lost up to 31%. The run does not separate those from Leash.
 

@@ -1,0 +1,41 @@
+# A hub on a slow machine stands aside
+
+Area: hubs. Status: current.
+
+## The problem
+
+In [the estate's second run on many machines](estate-on-machines.md#why-the-last-were-last-starved-hubs-keep-their-robots), hosts took 31 to 68% from three hubs. Their robots stayed, and had plans for 11 to 45% of the time.
+Two rules were wrong.
+
+1. A relay that stalls more than another says that it is poorly served, which sorts it last among those that may steer. But once [all of a zone's hubs steered](zones.md), the last steered too. So that rule had stopped working for hubs, and no test showed it.
+2. A relay counts no stall while it is busy, since its own work may make it late. A starved hub is always busy. It sheds some sites, its pressure falls, and those sites come home again.
+
+## The rule
+
+A hub that is poorly served does not steer, as long as half of its zone's hubs do. A hub also says so for a minute once it has shed 15% of its turns beside a hub that is not busy. An idle hub cannot tell that its machine is slow, so it has to remember.
+A busy hub states no share of stalls, which is how the others know that it has no room. No message changes, and a site's own relays work as before.
+
+## Figures
+
+These are simulated fresh shares of an estate of 106 robots and six hubs, over 15 s that begin 3 s after the fault. They are means of seeds 5 to 7. The rule was chosen on 5 and 6.
+
+| one hub | is well | dies | stalls for 25 ms in each 70 | is 20 times slower | 30 | 40 | 65 | 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 0.975 | 0.974 | 0.965 | 0.931 | 0.885 | 0.888 | 0.919 | 0.942 |
+| now | 0.975 | 0.974 | 0.974 | 0.968 | 0.966 | 0.968 | 0.970 | 0.971 |
+
+The column of stalls concerns the first wrong rule, and those of slowness need both mends. The longest wait with a slow hub fell from 11.5 s to 4.6.
+With both hubs of a zone 40 times slower, the runs are the same as before, at 0.76. With all six 30 times slower, two seeds are the same and one fell from 0.654 to 0.636.
+
+A twentieth of the estate is the same to the last digit on seeds 4401 to 4403, with and without a lost zone. Three twentieths with a lost zone drove 7.90 m for each server-second, against 7.91.
+It costs no GPU time or airtime. It has not run on many machines.
+
+## What failed
+
+- **Taking the turns that a hub sheds for its share of stalls.** With one slow hub that did as well. With all six slow, the first to shed gave its robots to a hub that was about to, and the fleet's share fell from 0.677 to 0.570.
+
+## What is left
+
+- A hub that stays slow takes its robots back once a minute, and then loses them again.
+- A hub that sheds under 15% of its turns keeps most of its robots, as an overloaded relay does.
+- Robots are slow to leave a zone in which every hub is starved.
