@@ -12,7 +12,8 @@ Two rules were wrong.
 
 ## The rule
 
-A hub that is poorly served does not steer, as long as half of its zone's hubs do. A hub also says so for a minute once it has shed 15% of its turns beside a hub that is not busy. An idle hub cannot tell that its machine is slow, so it has to remember.
+A hub that is poorly served does not steer, as long as half of its zone's hubs do. A hub also says so once it has shed 15% of its turns, while no other hub is busy and one carries over half as many robots.
+An idle hub cannot tell that its machine is slow, so it remembers that for a minute. It steers again as soon as another hub is busy.
 A busy hub states no share of stalls, which is how the others know that it has no room. No message changes, and a site's own relays work as before.
 
 ## Figures
@@ -25,7 +26,7 @@ These are simulated fresh shares of an estate of 106 robots and six hubs, over 1
 | now | 0.975 | 0.974 | 0.974 | 0.968 | 0.966 | 0.968 | 0.970 | 0.971 |
 
 The column of stalls concerns the first wrong rule, and those of slowness need both mends. The longest wait with a slow hub fell from 11.5 s to 4.6.
-With both hubs of a zone 40 times slower, the runs are the same as before, at 0.76. With all six 30 times slower, two seeds are the same and one fell from 0.654 to 0.636.
+With both hubs of a zone 40 times slower, the runs are the same as before, at 0.76. With all six 30 times slower, two seeds are the same and one fell from 0.654 to 0.642.
 
 A twentieth of the estate is the same to the last digit on seeds 4401 to 4403, with and without a lost zone. Three twentieths with a lost zone drove 7.90 m for each server-second, against 7.91.
 It costs no GPU time or airtime. It has not run on many machines.
@@ -33,9 +34,13 @@ It costs no GPU time or airtime. It has not run on many machines.
 ## What failed
 
 - **Taking the turns that a hub sheds for its share of stalls.** With one slow hub that did as well. With all six slow, the first to shed gave its robots to a hub that was about to, and the fleet's share fell from 0.677 to 0.570.
+- **Standing aside beside any one hub that is not busy.** A reviewer halved a full zone with it. One of four equal hubs restarted, and was idle as it returned. The other three were shedding, and took themselves for starved.
+  The fresh share fell from 0.95 to 0.55 and from 0.86 to 0.40. Those runs are now the same as with no rule.
+- **Asking that another hub carry as many robots.** Hashing gave the slow hub the most, so at 20 times it never stood aside, and at 30 and 40 only late.
 
 ## What is left
 
 - A hub that stays slow takes its robots back once a minute, and then loses them again.
 - A hub that sheds under 15% of its turns keeps most of its robots, as an overloaded relay does.
+- A zone whose other hubs are over 60% busy keeps its slow hub.
 - Robots are slow to leave a zone in which every hub is starved.

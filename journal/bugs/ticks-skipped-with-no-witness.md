@@ -36,4 +36,6 @@ So the thread was timed from inside, in 135 runs of the fleets' tests while the 
 | **Keep the breach, and say that it is in doubt** | Nothing passes that failed before. `leash run` still exits with 1, and a test's trial is void. |
 
 A tick is in doubt if timers lost over 12 ms around it, in pieces under 8 ms. That is the one case in which the witness looks at a trial's output to void it. Its own timers wake every 3 ms, and cannot see such pieces.
-A flaw that skips ticks by itself would also do so away from stalls, and that still fails any trial. One that always skipped them amid stalls would leave its tests with no verdict, which fails `./dev test all`.
+A tick that blocks by itself would also do so away from stalls, and that still fails any trial. One that always did so amid stalls would leave its tests with no verdict, which fails `./dev test all`.
+
+**A gap, found by reading.** The audit's timers have the tick's own priority, so a tick that spins can delay them and pass for a stall. Timers of a higher priority were not tried.

@@ -76,5 +76,14 @@ TEST(SickHubs, OneWellHubIsNotGivenAllOfTheRobots) {
   EXPECT_GT(report.fresh_share, 0.7);
 }
 
+TEST(SickHubs, AnIdleHubThatReturnsDoesNotMakeTheOverloadedOnesStandAside) {
+  const audit::Report report = zone_with(
+      "kind = 'slow_cpu', factor = 16, target = 'zone-relays'},"
+      "{at_s = 6, for_s = 3, kind = 'kill', target = 'zone-relays:0'");
+  EXPECT_GT(robot_seconds_at(report, 1), 80);
+  EXPECT_GT(robot_seconds_at(report, 2), 80);
+  EXPECT_GT(report.fresh_share, 0.6);
+}
+
 }  // namespace
 }  // namespace leash::sim

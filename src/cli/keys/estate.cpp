@@ -105,7 +105,8 @@ Result<> change_hubs(const Arguments& arguments, io::Keyring estate,
   estate.retired_hubs.insert(estate.retired_hubs.end(), dropped.begin(), dropped.end());
   return save(arguments.keyring, estate,
               fmt::format("Stop EVERY hub, copy the keyring to each, and only then start them. A "
-                          "hub that runs on with the old list can miss a hold.\n"
+                          "hub that runs on with the old list can miss a hold. So can all, if "
+                          "you change the list again before they have run on this one.\n"
                           "Retired for good: {}. Never start or restore a hub there again.",
                           fmt::join(dropped, ", ")));
 }
