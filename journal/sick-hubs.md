@@ -12,9 +12,9 @@ Two rules were wrong.
 
 ## The rule
 
-A hub that is poorly served does not steer, as long as half of its zone's hubs do. A hub also says so once it has shed 15% of its turns, while no other hub is busy and one carries over half as many robots.
+A hub that stalls more than another stands aside, as long as half of its zone's hubs steer. A hub also does so once it has shed 15% of its turns, while no other hub is busy and one carries over half as many robots.
 An idle hub cannot tell that its machine is slow, so it remembers that for a minute. It steers again as soon as another hub is busy.
-A busy hub states no share of stalls, which is how the others know that it has no room. No message changes, and a site's own relays work as before.
+A busy hub states no share of stalls, which is how the others know that it has no room. One that stands aside states a share of 1. No message changes, and a site's own relays work as before.
 
 ## Figures
 
@@ -36,6 +36,7 @@ It costs no GPU time or airtime. It has not run on many machines.
 - **Taking the turns that a hub sheds for its share of stalls.** With one slow hub that did as well. With all six slow, the first to shed gave its robots to a hub that was about to, and the fleet's share fell from 0.677 to 0.570.
 - **Standing aside beside any one hub that is not busy.** A reviewer halved a full zone with it. One of four equal hubs restarted, and was idle as it returned. The other three were shedding, and took themselves for starved.
   The fresh share fell from 0.95 to 0.55 and from 0.86 to 0.40. Those runs are now the same as with no rule.
+- **Setting aside every hub that is poorly served.** In the whole estate's first two seconds, most hubs hear few pods and say so. On seed 88202, jolts rose from 0.19 to 0.21 a metre, and the longest wait from 8.6 s to 11.5. No twentieth showed that.
 - **Asking that another hub carry as many robots.** Hashing gave the slow hub the most, so at 20 times it never stood aside, and at 30 and 40 only late.
 
 ## What is left
