@@ -83,6 +83,12 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [What stolen host time costs](stolen-time.md) | open |
 | [Milliseconds on a real board](milliseconds.md) | replaced by [slack.md](slack.md) and [blend-and-renewal.md](blend-and-renewal.md) |
 
+## Hubs
+
+| note | status |
+| --- | --- |
+| [A hub on a slow machine stands aside](sick-hubs.md) | current |
+
 ## Keys
 
 | note | status |
