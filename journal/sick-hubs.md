@@ -28,7 +28,8 @@ These are simulated fresh shares of an estate of 106 robots and six hubs, over 1
 The column of stalls concerns the first wrong rule, and those of slowness need both mends. The longest wait with a slow hub fell from 11.5 s to 4.6.
 With both hubs of a zone 40 times slower, the runs are the same as before, at 0.76. With all six 30 times slower, two seeds are the same and one fell from 0.654 to 0.642.
 
-A twentieth of the estate is the same to the last digit on seeds 4401 to 4403, with and without a lost zone. Three twentieths with a lost zone drove 7.90 m for each server-second, against 7.91.
+The whole estate on seed 88202 drives as before: 9.19 m for each server-second, a fresh share of 0.965, 0.926 at the places' 5th percentile, 0.19 jolts a metre and 1.7 stops in 100 m. Its longest wait was 7.8 s, against 8.6, which is within the seeds' spread.
+With the rule's first form, a twentieth was the same to the last digit on seeds 4401 to 4403, with and without a lost zone.
 It costs no GPU time or airtime. It has not run on many machines.
 
 ## What failed
@@ -43,5 +44,6 @@ It costs no GPU time or airtime. It has not run on many machines.
 
 - A hub that stays slow takes its robots back once a minute, and then loses them again.
 - A hub that sheds under 15% of its turns keeps most of its robots, as an overloaded relay does.
-- A zone whose other hubs are over 60% busy keeps its slow hub.
+- A zone whose other hubs are over 60% busy keeps its slow hub. Just under that, robots move to and fro: 60 of them 200 times in 30 s, at no cost in metres.
+- If the only well hub then dies, the fresh share is 0.947, against 0.980 with no rule (one seed).
 - Robots are slow to leave a zone in which every hub is starved.
