@@ -51,6 +51,47 @@ Crowding should also go by the wait for a disk thread, and not by the count of s
 
 With the six read-backs that a robot asks for after each segment, 26 MB/s of sealed segments took 0.94 cores.
 
+## On a machine of its own
+
+The archive had four of a virtual machine's 32 EPYC cores, and ext4 on a disk that wrote 1.3 GB/s. A hard limit of 20,000 open files allowed 6,645 sessions, so it was crowded from 3,323, which offer 212 MB/s.
+
+The load's robots with a backlog had never hung up, and sent no new records, so it could not show a refill. They now follow the custodian's turns. They are a model of it, and leave out the checks of old copies.
+Rates are of the last 25 to 50 s of a run, and take in the open segments' parts. Lags are of the whole run, so one that equals its length means that nothing came.
+
+**What stands in the way of 200 MB/s is the one loop thread.** It was 98 to 99% busy under a backlog, while the four cores were half idle. Each piece of 16 kB costs it about 0.1 ms: 41% in the kernel, 23% in OpenSSL, 21% in libc's copies and
+allocations, and 14% in Asio and Leash. On loopback, the kernel's share includes waking the caller. The wrong guess was that 64 disk threads were too few for a dozen syncs a segment.
+
+| one run each | backlog, MB/s | stolen core-seconds |
+| --- | --- | --- |
+| 64 disk threads, 3,500 robots; 3,900 | 144; 123 | 0.2; 0.2 |
+| 256 threads, 4,000 robots | 101 | 30 |
+| 1,024 | 98 | 10 |
+| 64, with the files in memory | 91 | 0.3 |
+
+**A full loop also starved the acceptor,** which took one caller in each round. Two cures were tried: greeting up to 64 callers at once, and calling the archive crowded when a request has queued for 50 ms.
+These are single runs of 65 to 80 s, four at a time, with the files in memory and under 2 core-seconds stolen. Cells are failed calls, robots that were over a minute behind, and MB/s.
+
+| | 4,000 refill | 8,000 refill | 4,000 refill beside 16,000 that drive |
+| --- | --- | --- | --- |
+| neither | 19%, 151, 118 | 50%, 3,292, 120 | 33%, 3,301, 104 |
+| crowded by the wait | 15%, 188, 131 | 48%, 3,486, 124 | 36%, 3,943, 96 |
+| **greeting together** | 0, 0, 117 | 13%, 768, 122 | 16%, 621, 100 |
+| both | 0, 0, 109 | 14%, 806, 128 | 6%, 147, 69 |
+
+Crowding by the wait gains nothing by itself. With greeting it helps the mixed load, but takes 30% of its rate and still misses the minute. It is in `paths/archive-crowded-by-wait.patch`.
+
+These are three runs of 80960d58, which greets together, on the disk: `archive_load LOG FOLDER 19600 400 30`, `0 4000 25`, `0 8000 45`, and once `0 20000 50`.
+
+| load | worst lag, s | robots over a minute | failed calls | MB/s | cores | stolen core-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 drive | 32, 32, 40 | 0 | 0 | 49, 47, 39 | 1.6 to 1.7 | 0.1, 2.6, 39 |
+| 4,000 refill | 35, 45, 45 | 0 | 0 | 152, 128, 101 | 1.9 | 0.1, 10, 1.9 |
+| 8,000 refill | 82, 85, 83 | 513, 1,846, 1,154 | 9, 10, 14% | 144, 105, 139 | 2.1 | 0.1, 37, 15 |
+| 20,000 refill | 90 | 13,160 | 73% | 123 | 2.4 | 0.2 |
+
+**A large refill misses the minute, and would at 200 MB/s too.** However crowded the archive is, each robot sends its whole open segment and its newest sealed one, which is 1 MB. For 20,000 robots that is 100 s at 200 MB/s.
+With a bucket, robots do not send again what is coming back from it, which was not timed. A loop for each core, and a robot that holds its sealed segment back, were not built.
+
 ## The robot's side
 
 | problem | change | evidence |
@@ -70,7 +111,7 @@ These details stood in the manual, which keeps only what a user acts on.
 
 ### Load
 
-These are three runs of `bench/archive_load`, with the archive on four cores of a virtual EPYC machine with ext4. Its robots speak the protocol, and leave out the checks of old copies.
+These are three earlier runs of `bench/archive_load`, with the archive on four cores of a virtual EPYC machine with ext4. Its robots speak the protocol, and leave out the checks of old copies.
 
 | load | result | the archive's cores | memory |
 | --- | --- | --- | --- |

@@ -66,3 +66,33 @@ could leave an empty file in place of a node's working key after a power cut. It
 before, and the disk commits them together.
 
 The MCAP export was left. A quarter of its time is compression, and no function outside that has over 6%.
+
+## An estate's commands, and its record's
+
+`bench/commands.py` ran against real processes on a 32-core EPYC virtual machine with nothing else on it. Cells are seconds: the median of three, and in brackets the worst, where that is over a tenth more.
+The host stole 0.1 core-seconds from the small runs, and 3.0 and 2.4 from the large ones. The source was 58edfa9f with `paths/archive-crowded-by-wait.patch`, which none of these reaches.
+
+| | 4 robots, 2 hubs | 400 robots at 100 sites, 6 hubs, 10,000 keys |
+| --- | --- | --- |
+| `keys customer`, four robots | 0.03 | 0.43 |
+| `keys revoke`, a robot; a site | 0.09; 0.09 | 0.46 (0.54); 0.45 |
+| a customer's `order hold --wait`; `list`; `lift` | 0.27; 0.03; 0.07 | 0.28 (0.33); 0.03; 0.08 |
+| the vendor's, for all | 0.07; 0.02; 0.07 | 0.58 (0.73); 0.03; 0.14 (0.29) |
+| `order record`, once | 0.08 | 0.19 |
+| `status`, the vendor's; a customer's | 0.02; 0.02 | **1.05**; 0.03 |
+| `look`; `desk`, until its page is served | 0.03; 0.02 | 0.03; 0.02 |
+| `Desk.queue`, `take`, `hand_back`, each | 0.05 | 0.05 |
+| `Desk.watch` and `picture`, just after a `queue` | under 0.01 | under 0.01 |
+| `training_table.py`, once | 0.70, for 1,425 rows | 37, for 87,672 |
+| `lerobot_dataset.py`, once | 0.77 | 35, for 85,499 frames in 6,758 episodes |
+
+| with SeaweedFS on loopback | 1 robot-day, 96 MB | 32 robot-days, 3.1 GB |
+| --- | --- | --- |
+| restoring a wiped archive | 0.71 | 4.8 |
+| `log fetch` of all | 0.30 | 3.3 (3.7) |
+| of five minutes of all robots; of one | 0.07; 0.07 | 0.44; 0.09 |
+| `log export --tasks` | 1.0 | 1.9 |
+| `log verify`, once | 1.1 | 1.8 |
+
+Nothing grows faster than its input. The vendor's `status` waits a second and asks again when the fleet's rates are missing, which most likely explains its 1.05 s. Why they would be missing at that size was not traced.
+The two scripts are the slowest, at 0.4 ms a frame on one core, which is 160 times as fast as a camera of 15 Hz. They were left as short examples.

@@ -73,6 +73,8 @@ Of the 8 ms that are left, 2.2 are inside the model's own function, before its l
 | compile Beast's masking with `-O3` | 0.1 ms for ten rows |
 | send the next batch while one runs | not built. It could gain 6%. It needs a second connection for each slot, and the server's measures of a model's time and width would have to allow for the wait inside the model |
 
+A pod has still not run on a real GPU, so batches of 6 to 9 rows behind one are unmeasured. `bench/gpu/pod --real 9` is the command.
+
 ## In detail
 
 These details stood in the manual, which keeps only what a user acts on.

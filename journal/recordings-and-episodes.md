@@ -81,6 +81,15 @@ Listing the folders took 2.3 s on one core, and 0.33 s on all. A span with dates
 From a cold cache, the question reads 5.7 MB for each robot-day: four segments, and the first 16 kB of all the others. So 1,000 robot-days need a disk of over 1.1 GB/s to stay under 5 s.
 At 545 MB/s they would take 10 s. That is arithmetic from the 16.
 
+`bench/questions.py` later wrote a log of its own for each robot-day, of 96 MB, and checked each answer. The disk held 808. The virtual machine had 32 EPYC cores to itself, and read 3.3 GB/s, perhaps from its host's cache.
+
+| five minutes of 808 robot-days, two runs of 01848ebd | cold, reading 4.2 GB | cached |
+| --- | --- | --- |
+| `export --tasks` | 3.35 and 3.26 s | 1.71 and 1.69 s |
+| `verify` | 3.22 and 3.34 s | 1.63 and 1.60 s |
+
+In proportion, 1,000 take 4.1 s cold, which meets the aim of 5 s on that disk. Cold means that the files' pages were dropped, and not their folders'. The host stole 0.3 core-seconds in the second run, and 86 in the first, which also wrote the logs.
+
 DuckDB guesses types and quoting from a file's first 20,480 rows. It read a track that began at rest as integers, and split a late `"Diaz,Ana"`, both silently. So zeros now have a point, and each header has a quoted cell.
 
 A search by halves would open fewer segments, but a clock that has stepped makes times fall. Parquet written by the archive would be a second copy of the record to keep right.
