@@ -59,6 +59,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | [How long each command takes](command-times.md) | current |
 | [Leash against a dynamic batcher behind a load balancer](batcher-peer.md) | current |
 | [Making the peers as strong as they can be](peers.md) | current |
+| [Old against new, on the main job](old-against-new.md) | current |
 | [The whole estate as real processes](estate-on-machines.md) | current |
 | [What a robot's process costs](robot-cost.md) | current |
 | [Where the time goes: the baseline](where-the-time-goes.md) | current |
