@@ -41,3 +41,16 @@ The host stole much more from two of the first three new runs than from the old,
 
 In the two pairs with a calm host, the new program drove 4 to 6% further, stopped a quarter as often, and used 5% more of the processor. On 88102 it drove within 1% of the simulator.
 When the host takes a quarter of the time, both stand still. The runs do not show which program bears a little stalling better: 88103 lost far more to 15 s than the old one did to 23 s on 88105, but 88101 lost little to 20 s.
+
+## The first release
+
+38bda4f knows no places, radios or batches, so it ran alternately with 08adbe2b on `scenarios/empty.toml`, for 25 s after 10. Cells are seeds 88111, 88112 and 88113. The host stole under 0.9 core-seconds from each run. No tick was skipped, and no promise broke.
+
+| | | m per server-second | stops in 100 m | wait, s | core-seconds used |
+| --- | --- | --- | --- | --- | --- |
+| simulated | 38bda4f | 0.213, 0.209, 0.214 | 120, 120, 117 | 15, 16, 16 | 2.9, 3.0, 2.7 |
+| | new | 0.235, 0.234, 0.236 | 95, 97, 89 | 17, 18, 16 | 6.7, 7.0, 7.0 |
+| real | 38bda4f | 0.205, 0.211, 0.207 | 122, 118, 125 | 16, 16, 16 | 147, 143, 147 |
+| | new | 0.226, 0.230, 0.226 | 97, 97, 98 | 16, 17, 16 | 165, 171, 176 |
+
+The new program drives 9 to 10% further, and waits no less. Its processes use a sixth more of the processor, and its simulator takes 2.4 times as long.
