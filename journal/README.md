@@ -105,6 +105,7 @@ describes today's product. [bugs](bugs/README.md) has a note for each kind of bu
 | note | status |
 | --- | --- |
 | [A bench for a real GPU](real-gpu.md) | current |
+| [Checking 0.6.0 from outside](release-from-outside.md) | current |
 | [Checking a deployed estate from outside](estate-from-outside.md) | current |
 | [Checking a deployed region from outside](region-history.md) | current |
 | [Checking from outside](outside-check.md) | current |
