@@ -53,6 +53,9 @@ frames, through a `DataLoader` with `delta_timestamps`. It ran from source, with
 
 ## Retraining from one rescue
 
+**It does not always work.** At b2852a4b, in a trial that the witness counted, the rescue gave 391 rows, and the retrained net touched something twice and finished no task in 100 s.
+About 24 other trials had passed. Each rescue is driven in real time, so each gives other rows. The cause was not traced, and the test is unchanged.
+
 The first try, a fifth of each batch from the person's 170 rows, went round the glass in four real runs, and hit it in the fifth.
 
 | training | hits in 48 runs of a kinematic model, 8 nets, 3 filters for resizing | least clearance |
